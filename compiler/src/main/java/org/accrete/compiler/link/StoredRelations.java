@@ -169,16 +169,33 @@ final class StoredRelations {
         namesakes(name).filter(location -> schema(location).isPresent()).toList();
     if (found.size() > 1) {
       String dataset = found.getFirst().dataset();
-      throw place.error(
-          "`%s` is ambiguous: it is in the data sets %s"
-              .formatted(
-                  name, found.stream().map(Location::dataset).collect(Collectors.joining(" and "))),
+      throw ambiguous(
+          name,
+          place,
+          found,
           "choose one with `--use %1$s=%2$s`, or in the program write `%3$s.%1$s(...)` or `.input %1$s(dataset=\"%2$s\")`"
               .formatted(name, dataset, identifier(dataset)));
     }
-    return found.stream()
-        .findFirst()
-        .or(() -> qualified(name).filter(location -> schema(location).isPresent()).findFirst());
+    return found.stream().findFirst().or(() -> findQualified(name, place));
+  }
+
+  private Optional<Location> findQualified(String name, SourceSpan place) {
+    List<Location> found =
+        qualified(name).filter(location -> schema(location).isPresent()).toList();
+    if (found.size() > 1) {
+      throw ambiguous(
+          name, place, found, "say which you mean with `" + input(name, found.getFirst()) + "`");
+    }
+    return found.stream().findFirst();
+  }
+
+  private static ProgramError ambiguous(
+      String name, SourceSpan place, List<Location> found, String help) {
+    return place.error(
+        "`%s` is ambiguous: it is in the data sets %s"
+            .formatted(
+                name, found.stream().map(Location::dataset).collect(Collectors.joining(" and "))),
+        help);
   }
 
   private Stream<Location> namesakes(String name) {
@@ -187,11 +204,15 @@ final class StoredRelations {
         .stream().distinct().map(dataset -> new Location(dataset, name));
   }
 
+  /** The prefix {@code run_2} stands for {@code run-2} only if no data set is called just that. */
   private Stream<Location> qualified(String name) {
     int dot = name.indexOf('.');
-    return options.datasets().stream()
-        .filter(dataset -> dot > 0 && identifier(dataset).equals(name.substring(0, dot)))
-        .map(dataset -> new Location(dataset, name.substring(dot + 1)));
+    String prefix = name.substring(0, Math.max(0, dot));
+    return (options.datasets().contains(prefix) ? List.of(prefix) : options.datasets())
+        .stream()
+            .distinct()
+            .filter(dataset -> identifier(dataset).equals(prefix))
+            .map(dataset -> new Location(dataset, name.substring(dot + 1)));
   }
 
   private ProgramError unknown(String name, SourceSpan place) {

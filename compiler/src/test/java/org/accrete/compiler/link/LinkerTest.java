@@ -37,13 +37,16 @@ final class LinkerTest {
   private static final Map<String, List<RelationSchema>> DATASETS =
       Map.of(
           "sky",
-              List.of(
-                  RelationSchema.ofNumbers("halo", "id", "Mass [Msun]"),
-                  RelationSchema.ofNumbers("member", "particle", "halo")),
+          List.of(
+              RelationSchema.ofNumbers("halo", "id", "Mass [Msun]"),
+              RelationSchema.ofNumbers("member", "particle", "halo")),
+          "run_2",
+          List.of(RelationSchema.ofNumbers("halo", "id")),
+          "run@2",
+          List.of(RelationSchema.ofNumbers("halo", "id")),
           "run-2",
-              List.of(
-                  RelationSchema.ofNumbers("halo", "id"),
-                  RelationSchema.ofNumbers("galaxy", "halo")));
+          List.of(
+              RelationSchema.ofNumbers("halo", "id"), RelationSchema.ofNumbers("galaxy", "halo")));
 
   @Test
   void oneFilesRulesFeedAnotherFilesInput() {
@@ -245,6 +248,16 @@ final class LinkerTest {
     assertTrue(
         refusal("?- galaxy(h).", datasets(Map.of("galaxy", "sky"), "sky", "run-2"))
             .contains("no data set sky with"));
+  }
+
+  @Test
+  void aPrefixMeansTheDataSetOfThatVeryNameOrElseTheOnlyOneLikeIt() {
+    LinkOptions exact = datasets(Map.of(), "run-2", "run_2");
+    assertEquals(List.of("run_2"), sources(compile("?- run_2.halo(h).", exact)));
+    assertTrue(refusal("?- run_2.galaxy(h).", exact).contains("not stored"));
+    assertTrue(
+        refusal("?- run_2.halo(h).", datasets(Map.of(), "run-2", "run@2"))
+            .contains("it is in the data sets run-2 and run@2"));
   }
 
   @Test
