@@ -7,18 +7,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.ProgramCache;
-import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.check.ResultDirectives;
+import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
+import org.accrete.core.rows.RelationSchema;
 
 /**
  * Results and snapshots. They never change, so a node asks the leader once for all their pages, and
@@ -30,34 +31,40 @@ final class ResultCache {
   private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SNAPSHOT_LIFETIME = Duration.ofMinutes(2);
 
-  /** An answer, with the declarations that say what to show of it, and without its program. */
-  record CachedResult(QueryResult answer, List<Relation> declared) {
+  /** An answer, with the directives that say how to show it, and without its program. */
+  record CachedResult(QueryResult answer, ResultDirectives directives) {
     static CachedResult of(QueryResult result, ProgramCache programs) {
-      List<Relation> shown =
-          programs.compile(result.program()).relations().stream()
-              .filter(each -> each.isOutput() || each.printSize())
-              .toList();
       return new CachedResult(
           new QueryResult(
               result.query(), result.complete(), result.sequence(), "", result.relations()),
-          shown);
+          directivesOf(result, programs));
     }
 
-    /** A refresh leaves out the outputs that have been dropped or replaced since their save. */
-    Map<String, OutputInfo> outputs() {
-      Map<String, QueryResult.Relation> derived = new TreeMap<>();
-      answer.relations().forEach(each -> derived.put(each.schema().relation(), each));
-      Map<String, OutputInfo> outputs = new LinkedHashMap<>();
-      for (Relation declared : declared) {
-        QueryResult.Relation found = derived.get(declared.name());
-        if (found == null) {
-          continue;
+    private static ResultDirectives directivesOf(QueryResult result, ProgramCache programs) {
+      List<RelationSchema> schemas =
+          result.relations().stream().map(QueryResult.Relation::schema).toList();
+      try {
+        ResultDirectives compiled = ResultDirectives.of(programs.compile(result.program()));
+        if (schemas.stream().allMatch(each -> compiled.outputs().containsKey(each.relation()))) {
+          return compiled;
         }
-        String digest = Digest.format(found.digest());
+      } catch (ProgramError _) {
+        // An answer outlives the release that accepted its program.
+      }
+      return ResultDirectives.ofOutdated(result.program(), schemas);
+    }
+
+    Map<String, OutputInfo> outputs() {
+      Map<String, OutputInfo> outputs = new LinkedHashMap<>();
+      for (QueryResult.Relation found : answer.relations()) {
+        String name = found.schema().relation();
         outputs.put(
-            declared.name(),
+            name,
             new OutputInfo(
-                found.rows(), digest, Schema.of(found.schema()).columns(), declared.outputs()));
+                found.rows(),
+                Digest.format(found.digest()),
+                Schema.of(found.schema()).columns(),
+                directives.outputs().getOrDefault(name, List.of())));
       }
       return outputs;
     }
@@ -68,9 +75,7 @@ final class ResultCache {
      */
     Map<String, Long> sizes(Map<String, OutputInfo> counted) {
       Map<String, Long> sizes = new LinkedHashMap<>();
-      declared.stream()
-          .filter(Relation::printSize)
-          .map(Relation::name)
+      directives.counted().stream()
           .filter(counted::containsKey)
           .forEach(name -> sizes.put(name, Objects.requireNonNull(counted.get(name)).rows()));
       return sizes;

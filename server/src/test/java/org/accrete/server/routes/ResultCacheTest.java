@@ -12,6 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.ProgramCache;
+import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.KeptSnapshot;
@@ -20,6 +24,8 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
@@ -112,6 +118,36 @@ class ResultCacheTest {
     leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
     assertEquals(SNAPSHOT, readAt(119));
     assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
+  }
+
+  @Test
+  void anAnswerOutlivesTheLanguageOfItsProgram() {
+    String accepted =
+        """
+        .decl a, b, total(x: number) .input a, b
+        .output total(filename="sum.tsv", headers=true) .printsize total
+        ?- a(x) order by x desc.
+        """;
+    var expected = described(accepted);
+    String refused =
+        accepted
+            + ".decl c(x: number, y: number) .input c total(s) :- s = sum x : { a(x), c(x, _) }.";
+    assertThrows(ProgramError.class, () -> Compiler.compile("p.dl", refused));
+
+    assertEquals(expected, described(refused));
+    assertEquals(
+        List.of(new IoDirective("total.csv", Map.of())),
+        described(accepted + ".unheard_of").directives().outputs().get("total"));
+  }
+
+  private static ResultCache.CachedResult described(String program) {
+    List<QueryResult.Relation> relations =
+        Stream.of("total", "answer")
+            .map(name ->
+                new QueryResult.Relation(RelationSchema.ofNumbers(name, "x"), 0, 0, List.of()))
+            .toList();
+    return ResultCache.CachedResult.of(
+        new QueryResult(1, true, 1, program, relations), new ProgramCache(0));
   }
 
   private static CompletableFuture<KeptSnapshot> foundAtAge(long seconds) {
