@@ -266,3 +266,20 @@ def test_why_does_not_make_do_without_a_dropped_input(cluster: accrete.Cluster, 
     assert answer.why("r(3)")
     with pytest.raises(accrete.InputError, match="banned has changed since query"):
         answer.why("p(3)")
+
+
+def test_a_tags_backup_knows_nothing_of_later_changes(
+    cluster: accrete.Cluster, box: str, allowed: Path
+) -> None:
+    cluster.query(COPY, box, save_as=box)
+    cluster.tag(box, "before")
+    grow(cluster, box, e=20)
+    cluster.drop(box, "e")
+    cluster.tag(box, "after")
+    for tag in ("before", "after"):
+        cluster.backup(f"{box}@{tag}", allowed / "backups" / (box + tag))
+        cluster.restore(box + tag, allowed / "backups" / (box + tag))
+
+    assert stale(cluster, box + "before") == []
+    with pytest.raises(accrete.InputError, match="is stale"):
+        stored(cluster, box + "after", "p")

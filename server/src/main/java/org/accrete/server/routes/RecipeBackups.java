@@ -40,7 +40,17 @@ final class RecipeBackups {
 
   /** What a restore's task says: which file to read, and whose recipe it is. */
   record RestoreTask(
-      String folder, String dataset, List<String> relations, BackupApi.RecipeFile file) {}
+      String folder, String dataset, List<String> relations, BackupApi.RecipeFile file) {
+    /**
+     * A tag shares its recipes with its data set, whose drops write changes into them. If the tag
+     * has the inputs as they were read, those changes came after it.
+     */
+    Recipe asItWas(Recipe recipe) {
+      return DatasetName.isTag(dataset) && file.outdatedInputs().isEmpty()
+          ? recipe.remembering(Map.of())
+          : recipe;
+    }
+  }
 
   private final ClusterService service;
   private final RecipeRoutes recipes;
@@ -79,10 +89,7 @@ final class RecipeBackups {
     List<LoadApi.Task> tasks = new ArrayList<>(source.tasks());
     byFile(manifest.relations())
         .forEach((file, relations) -> {
-          byte[] task =
-              Json.encode(
-                  new RestoreTask(
-                      folder, DatasetName.parse(manifest.dataset()).dataset(), relations, file));
+          byte[] task = Json.encode(new RestoreTask(folder, manifest.dataset(), relations, file));
           tasks.add(new LoadApi.Task(TASK_PREFIX + Base64.getEncoder().encodeToString(task)));
         });
     return new LoadApi.Source(
@@ -103,18 +110,15 @@ final class RecipeBackups {
                 request.room().bytes(), RecipeRoutes.HEAP_PER_BYTE * (long) task.file().bytes()));
     RecipeInfo info =
         BackupReader.recipe(allowed.check(Path.of(task.folder())), task.file(), allowed);
-    Recipe stored = recipes.read(info, task.dataset());
+    String dataset = DatasetName.parse(task.dataset()).dataset();
+    Recipe stored = task.asItWas(recipes.read(info, dataset));
     Recipe recipe =
         stored.hasLookups()
             ? stored
             : compiler.run(request, task.file().bytes(), () -> RecipeLookups.completed(stored));
     RestoredRecipe restored =
         new RestoredRecipe(
-            request.id("load"),
-            task.dataset(),
-            task.relations(),
-            task.file().outdatedInputs(),
-            recipe);
+            request.id("load"), dataset, task.relations(), task.file().outdatedInputs(), recipe);
     await(service.restoreRecipe(request.caller(), restored));
     return new LoadApi.Receipt(0, 0, null);
   }
