@@ -109,7 +109,7 @@ public final class QueryManager implements ClusteringQueries {
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
     refreshes =
         new RefreshManager(
-            context, workingState, datasets, results, queryScheduler, statusReporter);
+            context, workingState, datasets, results, queryScheduler, statusReporter, budget);
   }
 
   public RefreshManager refreshes() {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.Saving;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryReport;
@@ -41,6 +42,9 @@ public final class RefreshManager {
   private static final int MOST_UNFINISHED_EACH = 16;
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
+  /** However short the room is, a client has so long to read how its refresh ended. */
+  private static final long REPORT_MILLIS = 60_000;
+
   private record Compilation(RecipeRun run, CompletableFuture<CompiledQuery> compiled) {}
 
   private final LeaderContext context;
@@ -50,6 +54,7 @@ public final class RefreshManager {
   private final RefreshResults results;
   private final QueryScheduler queryScheduler;
   private final StatusReporter statusReporter;
+  private final SubmissionBudget budget;
   private final Set<Long> unfinished = new TreeSet<>();
 
   /** By refresh, the program of its first waiting recipe. */
@@ -61,7 +66,8 @@ public final class RefreshManager {
       DatasetManager datasets,
       RefreshResults results,
       QueryScheduler queryScheduler,
-      StatusReporter statusReporter) {
+      StatusReporter statusReporter,
+      SubmissionBudget budget) {
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -69,6 +75,7 @@ public final class RefreshManager {
     this.results = results;
     this.queryScheduler = queryScheduler;
     this.statusReporter = statusReporter;
+    this.budget = budget;
     state.all(RefreshEntry.class).stream()
         .filter(refresh -> !refresh.state().ended())
         .forEach(refresh -> unfinished.add(refresh.id()));
@@ -76,13 +83,11 @@ public final class RefreshManager {
 
   public LeaderReply begin(Caller caller, String requestId, String dataset) {
     results.checkPermitted(caller, dataset);
-    if (unfinished.stream()
-            .filter(id -> entry(id).caller().analyst().equals(caller.analyst()))
-            .count()
-        >= MOST_UNFINISHED_EACH) {
+    if (unfinishedOf(caller.analyst()).count() >= MOST_UNFINISHED_EACH) {
       throw Refusal.unavailable(
           MOST_UNFINISHED_EACH + " of your refreshes are unfinished; try again later");
     }
+    makeRoom(caller.analyst());
     long id = workingState.issueTables(1);
     workingState.put(RefreshEntry.queued(id, caller, dataset));
     workingState.put(
@@ -90,6 +95,25 @@ public final class RefreshManager {
             RequestReceipt.name("refresh", caller, requestId), id, workingState.millis()));
     unfinished.add(id);
     return status(id);
+  }
+
+  private void makeRoom(String analyst) {
+    if (budget.hasRoomForRefresh(analyst)) {
+      return;
+    }
+    for (RefreshEntry old : state.all(RefreshEntry.class)) {
+      if (old.caller().analyst().equals(analyst)
+          && old.state().ended()
+          && workingState.millis() - old.endedAtMillis() > REPORT_MILLIS) {
+        budget.charge(old, -state.bytesOf(old));
+        workingState.remove(old);
+      }
+    }
+    if (!budget.hasRoomForRefresh(analyst)) {
+      throw Refusal.unavailable(
+          "the reports of your last refreshes take their share of the coordinators' memory; try"
+              + " again in a minute");
+    }
   }
 
   public LeaderReply status(long id) {
@@ -161,9 +185,7 @@ public final class RefreshManager {
   private boolean advance(RefreshEntry refresh) {
     RefreshEntry.Work work = refresh.work().orElse(null);
     if (work == null) {
-      results.checkPermitted(refresh.caller(), refresh.dataset());
-      workingState.put(results.begin(refresh));
-      return true;
+      return takeSnapshot(refresh);
     } else if (work.lacksStaleness()) {
       stopQuery(refresh, "its refresh begins again after an upgrade");
       workingState.put(RefreshEntry.queued(refresh.id(), refresh.caller(), refresh.dataset()));
@@ -219,6 +241,18 @@ public final class RefreshManager {
     return true;
   }
 
+  /** A snapshot can be large, so while its owner is short of room their refreshes take turns. */
+  private boolean takeSnapshot(RefreshEntry queued) {
+    String analyst = queued.caller().analyst();
+    if (!budget.hasRoom(analyst, 0)
+        && unfinishedOf(analyst).anyMatch(other -> other.work().isPresent())) {
+      return false;
+    }
+    results.checkPermitted(queued.caller(), queued.dataset());
+    putAndCharge(results.begin(queued));
+    return true;
+  }
+
   private Compilation compile(Caller caller, RecipeRun run) {
     return new Compilation(
         run,
@@ -266,9 +300,22 @@ public final class RefreshManager {
   }
 
   private void end(RefreshEntry refresh, QueryState ending, String reason) {
-    workingState.put(refresh.ended(ending, reason, workingState.millis()));
+    putAndCharge(refresh.ended(ending, reason, workingState.millis()));
     unfinished.remove(refresh.id());
     compiling.keySet().remove(refresh.id());
+  }
+
+  /** What it took before stays charged until the next count. */
+  private void putAndCharge(RefreshEntry next) {
+
+    workingState.put(next);
+    budget.charge(next, state.bytesOf(next));
+  }
+
+  private Stream<RefreshEntry> unfinishedOf(String analyst) {
+    return unfinished.stream()
+        .map(this::entry)
+        .filter(each -> each.caller().analyst().equals(analyst));
   }
 
   private RefreshEntry entry(long id) {

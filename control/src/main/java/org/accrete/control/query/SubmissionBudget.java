@@ -19,6 +19,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SharedProgram;
@@ -43,6 +44,7 @@ final class SubmissionBudget {
   private final Catalogue state;
   private final Ledger all = new Ledger();
   private final Ledger ended = new Ledger();
+  private final Ledger endedRefreshes = new Ledger();
   private final Map<Long, Long> bytesByQuery = new HashMap<>();
 
   /** The ended queries that may not be deleted, as of the last count, and what they take. */
@@ -62,13 +64,15 @@ final class SubmissionBudget {
   }
 
   /**
-   * Counts again what each analyst's queries hold, ended or not, and their snapshots, loads and
-   * receipts. A table that no other budget covers is charged to the first that names it.
+   * Counts again what each analyst's queries hold, ended or not, and their snapshots, loads,
+   * refreshes and receipts. A table that no other budget covers is charged to the first that names
+   * it.
    */
   void recount(Collection<ActiveQuery> unfinished) {
     roomIsWanted |= !unfinished.isEmpty();
     all.clear();
     ended.clear();
+    endedRefreshes.clear();
     bytesByQuery.clear();
     Set<Long> charged = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> charged.addAll(dataset.tables()));
@@ -111,6 +115,7 @@ final class SubmissionBudget {
     for (LoadEntry load : state.all(LoadEntry.class)) {
       charge(load.caller().analyst(), state.bytesOf(load));
     }
+    state.all(RefreshEntry.class).forEach(refresh -> charge(refresh, state.bytesOf(refresh)));
     unfinished.forEach(query -> charge(query.analyst(), query.compiledBytes()));
   }
 
@@ -228,6 +233,22 @@ final class SubmissionBudget {
     all.add(analyst, bytes);
   }
 
+  void charge(RefreshEntry refresh, long bytes) {
+    charge(refresh.caller().analyst(), bytes);
+    if (refresh.state().ended()) {
+      endedRefreshes.add(refresh.caller().analyst(), bytes);
+    }
+  }
+
+  /** The reports of an analyst's refreshes must leave room for that analyst's queries. */
+  boolean hasRoomForRefresh(String analyst) {
+    return endedRefreshes.heldBy(analyst) < capacityBytes() / 32;
+  }
+
+  boolean hasRoom(String analyst, long bytes) {
+    return FairShare.allows(all.heldBy(analyst) + bytes / 4, all.total() + bytes, capacityBytes());
+  }
+
   /**
    * Refuses a submission or a load unless its analyst may hold so many bytes more. However large it
    * is, it must leave some room, or it would shut out everybody else.
@@ -239,8 +260,7 @@ final class SubmissionBudget {
           ("the program's rules and facts take %d MiB on the coordinators, where one query may have"
                + " %d; give each `;` group a relation of its own, and load facts into a data set")
               .formatted(bytes >> 20, (capacityBytes() / 2) >> 20));
-    } else if (!FairShare.allows(
-        all.heldBy(analyst) + bytes / 4, all.total() + bytes, capacityBytes())) {
+    } else if (!hasRoom(analyst, bytes)) {
       throw Refusal.unavailable(
           ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
                   + " wait a minute, drop some queries, or load the facts into a data set")

@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.RefreshReport;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +98,29 @@ class RefreshTest extends SavingScenario {
     RefreshReport ended = end(begin("a"));
     assertEquals(List.of("next", "reach"), ended.skipped());
     assertTrue(ended.notes().getLast().contains("First load or save edge"), ended::toString);
+  }
+
+  @Test
+  void reportsAreChargedToTheirOwnerAndMakeWayAfterAMinute() {
+    save("sky", REACH.replace("reach", "r".repeat(100_000)));
+    drop("sky", Optional.of("edge"));
+    long share = cluster.state().view().catalogueBytes() / 32;
+    for (int count = 0; reportBytes() < share; count++) {
+      assertEquals(3, end(begin("r" + count)).skipped().size());
+    }
+
+    var refusal = cluster.refusal(new LeaderRequest.BeginRefresh(ADA, "over", "sky"));
+    assertEquals(Refusal.Kind.UNAVAILABLE, refusal.kind());
+    save("sky", ".decl one(x: number) .output one one(1).");
+    cluster.pass(61_000);
+    end(begin("later"));
+    assertEquals(1, cluster.state().count(RefreshEntry.class));
+  }
+
+  private long reportBytes() {
+    return cluster.state().all(RefreshEntry.class).stream()
+        .mapToLong(RefreshEntry::heapBytes)
+        .sum();
   }
 
   private long begin(String requestId) {
