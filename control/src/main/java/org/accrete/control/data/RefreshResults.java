@@ -76,7 +76,7 @@ public final class RefreshResults {
     List<StaleRelation> stale =
         snapshot.stream().flatMap(each -> staleness.within(each).stream()).toList();
     return queued
-        .with(new RefreshEntry.Work(snapshot, recipes, false, List.of(), stale))
+        .with(new RefreshEntry.Work(snapshot, recipes, false, List.of(), stale, false))
         .withSkipped(
             staleness.within(dataset).stream().map(StaleRelation::relation).toList(), List.of());
   }

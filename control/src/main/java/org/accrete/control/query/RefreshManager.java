@@ -21,6 +21,7 @@ import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
+import org.accrete.control.state.Baseline;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetEntry.StoredRelation;
@@ -191,20 +192,31 @@ public final class RefreshManager {
       workingState.put(RefreshEntry.queued(refresh.id(), refresh.caller(), refresh.dataset()));
       return true;
     } else if (work.isRunning()) {
-      long query = refresh.queries().getLast();
-      if (queryScheduler.find(query).isEmpty()) {
-        Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
-        end(
-            refresh,
-            outcome.map(QueryOutcome::state).orElse(QueryState.FAILED),
-            outcome.map(QueryOutcome::reason).orElse("its query was deleted"));
-      }
-      return false;
+      return followQuery(refresh, work);
     } else if (work.waiting().isEmpty()) {
       end(refresh.withSkipped(List.of(), results.commit(refresh)), QueryState.COMPLETE, "");
       return false;
     }
     return beginNext(refresh, work);
+  }
+
+  /**
+   * A query that completes moves its refresh on by itself. One that continues from former rows can
+   * need more memory or time than a fresh run, so only a fresh run's failure is final.
+   */
+  private boolean followQuery(RefreshEntry refresh, RefreshEntry.Work work) {
+    long query = refresh.queries().getLast();
+    if (queryScheduler.find(query).isPresent()) {
+      return false;
+    }
+    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
+    QueryState ending = outcome.map(QueryOutcome::state).orElse(QueryState.FAILED);
+    if (outcome.isPresent() && ending == QueryState.FAILED && !work.startsAfresh()) {
+      workingState.put(refresh.with(work.again()));
+      return true;
+    }
+    end(refresh, ending, outcome.map(QueryOutcome::reason).orElse("its query was deleted"));
+    return false;
   }
 
   private boolean beginNext(RefreshEntry refresh, RefreshEntry.Work work) {
@@ -214,6 +226,7 @@ public final class RefreshManager {
     RecipeEntry recipe =
         state
             .find(RecipeEntry.class, version)
+            .map(found -> work.startsAfresh() ? new RecipeEntry(found.recipe()) : found)
             .orElseThrow(() ->
                 Refusal.failed(
                     "%s in data set %s was changed or dropped meanwhile"
@@ -269,7 +282,8 @@ public final class RefreshManager {
     notes.addAll(bound.inputs().notes());
     QueryLimitPolicy.check(refresh.caller(), bound.request(), binding.tables(), state);
     long query = workingState.issueQuery();
-    workingState.put(refresh.withQuery(query).with(refresh.work().orElseThrow().running()));
+    boolean afresh = bound.baseline().equals(Baseline.NONE);
+    workingState.put(refresh.withQuery(query).with(refresh.work().orElseThrow().running(afresh)));
     queryScheduler.add(
         new SubmissionEntry(
             query,

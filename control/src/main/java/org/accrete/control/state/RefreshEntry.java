@@ -42,20 +42,28 @@ public record RefreshEntry(
    * @param waiting the numbers of the recipes that are left, in the order in which they will run
    * @param isRunning whether the last query is that of the first waiting recipe
    * @param stale the relations of the snapshot that were stale when it was taken
+   * @param startsAfresh whether the first waiting recipe is run without its former rows
    */
   public record Work(
       @Tag(1) List<DatasetEntry> snapshot,
       @Tag(2) List<Long> waiting,
       @Tag(3) boolean isRunning,
       @Tag(4) List<Result> results,
-      @Tag(5) List<StaleRelation> stale) {
-    public Work running() {
-      return new Work(snapshot, waiting, true, results, stale);
+      @Tag(5) List<StaleRelation> stale,
+      @Tag(6) boolean startsAfresh) {
+    public Work running(boolean afresh) {
+      return new Work(snapshot, waiting, true, results, stale, afresh);
+    }
+
+    /** Has the same recipe run again, without its former rows. */
+    public Work again() {
+      return new Work(snapshot, waiting, false, results, stale, true);
     }
 
     /** Goes on to the next recipe. */
     public Work next(List<DatasetEntry> datasets, List<Result> all) {
-      return new Work(List.copyOf(datasets), waiting.stream().skip(1).toList(), false, all, stale);
+      return new Work(
+          List.copyOf(datasets), waiting.stream().skip(1).toList(), false, all, stale, false);
     }
 
     /** Whether it was begun in format 6, which did not record what was stale. */

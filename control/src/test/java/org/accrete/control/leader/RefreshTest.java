@@ -10,8 +10,11 @@ import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Epoch;
 import org.accrete.control.state.RefreshEntry;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageFailure;
 import org.junit.jupiter.api.Test;
 
 /** What a refresh saves, and when, whatever else happens to its data set meanwhile. */
@@ -80,6 +83,27 @@ class RefreshTest extends SavingScenario {
   }
 
   @Test
+  void aQueryThatContinuesAndFailsIsRunAfresh() {
+    long refresh = begin("a");
+    failOneQuery(refresh);
+    cluster.replaceLeader();
+
+    assertEquals(List.of("reach", "next"), end(refresh).refreshed());
+    assertEquals(3, status(refresh).queries().size());
+    assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void aFreshRunsFailureIsFinal() {
+    long refresh = begin("a");
+    failOneQuery(refresh);
+    failOneQuery(refresh);
+
+    assertEquals("no heap", status(refresh).reason());
+    assertEquals(2, stale().size());
+  }
+
+  @Test
   void cancellingItsQueryCancelsIt() {
     long refresh = begin("a");
     finishOneQuery(refresh);
@@ -139,6 +163,16 @@ class RefreshTest extends SavingScenario {
 
   private void finishOneQuery(long refresh) {
     finish(status(refresh).queries().getLast().id());
+    cluster.pass(50);
+  }
+
+  private void failOneQuery(long refresh) {
+    long query = status(refresh).queries().getLast().id();
+    cluster.pass(50);
+    long stage = cluster.state().get(RunningStage.class, query).id();
+    Epoch epoch = cluster.state().epoch();
+    StageFailure failure = new StageFailure(StageFailure.Kind.FATAL, epoch.leader(), "no heap");
+    cluster.decide(engine -> engine.failed(stage, epoch.number(), failure));
     cluster.pass(50);
   }
 
