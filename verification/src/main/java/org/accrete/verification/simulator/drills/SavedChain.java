@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.RefreshReport;
 import org.accrete.control.state.DatasetEntry;
@@ -65,6 +66,11 @@ final class SavedChain {
       RefreshReport status =
           cluster.ask(service -> service.awaitRefresh(refresh, Duration.ofMinutes(1)));
       if (status.state() == QueryState.COMPLETE) {
+        for (QueryReport query : status.queries()) {
+          if (query.state() != QueryState.COMPLETE) {
+            throw new AssertionError("a query of a refresh failed: " + query.reason());
+          }
+        }
         return status;
       } else if (status.state().ended()) {
         throw new AssertionError("a refresh failed: " + status.reason());
