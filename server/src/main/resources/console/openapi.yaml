@@ -362,7 +362,7 @@ paths:
       responses:
         "200":
           description: The manifest, as in the folder's backup.json
-          content: {application/json: {schema: {type: object, properties: {format_version: *integer, request_id: *string, analyst: *string, dataset: *string, relations: *backedUp, files: *backupFiles}}}}
+          content: {application/json: {schema: {type: object, properties: {format_version: *integer, request_id: *string, analyst: *string, dataset: *string, relations: *backedUp, crc32: *integer, files: *backupFiles}}}}
         default: *problem
 
   /api/v1/check:

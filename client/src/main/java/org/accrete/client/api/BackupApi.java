@@ -77,7 +77,10 @@ public final class BackupApi {
   public record DataFile(String relation, String name, long rows, long bytes, String digest) {}
 
   /**
-   * The answer to a commit, and the contents of {@code backup.json}. Older ones name no analyst.
+   * The answer to a commit, and the contents of {@code backup.json}. Older ones have no analyst and
+   * no checksum.
+   *
+   * @param crc32 of the file's bytes before this field
    */
   public record Manifest(
       int formatVersion,
@@ -85,7 +88,22 @@ public final class BackupApi {
       @Nullable String analyst,
       String dataset,
       List<Relation> relations,
-      List<DataFile> files) {}
+      @Nullable Long crc32,
+      List<DataFile> files) {
+    public Manifest(
+        int formatVersion,
+        String requestId,
+        @Nullable String analyst,
+        String dataset,
+        List<Relation> relations,
+        List<DataFile> files) {
+      this(formatVersion, requestId, analyst, dataset, relations, null, files);
+    }
+
+    public Manifest with(long checksum) {
+      return new Manifest(formatVersion, requestId, analyst, dataset, relations, checksum, files);
+    }
+  }
 
   /** {@code POST /api/v1/sources/backup}, which is answered with a {@link LoadApi.Source}. */
   public record Restore(String folder) {}

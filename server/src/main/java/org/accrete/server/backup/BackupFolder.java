@@ -113,8 +113,7 @@ public final class BackupFolder implements AutoCloseable {
   public static boolean isUnderWay(
       AllowedFolders allowed, BackupApi.Target target, String analyst) {
     try (BackupFolder folder = open(allowed, target, analyst)) {
-      folder.requireUnderWay();
-      return true;
+      return folder.isUnderWay();
     } catch (Refusal | InputError _) {
       return false;
     }
@@ -149,9 +148,15 @@ public final class BackupFolder implements AutoCloseable {
         schema.relation(), file, rows.get(), bytes, Digest.format(digest.get()));
   }
 
-  /** Writes a recipe, unless an earlier try has. */
+  /** Writes a recipe, unless another copy of the commit has. */
   public void writeRecipe(BackupApi.RecipeFile file, byte[] json) throws IOException {
-    requireUnderWay();
+    if (!isUnderWay()) {
+      // A commit writes the manifest before it removes the marker.
+      if (isFinished()) {
+        return;
+      }
+      throw notUnderWay(name);
+    }
     if (json.length != file.bytes() || BackupReader.checksum(json) != file.crc32()) {
       throw Refusal.failed("an input of a saved relation was dropped during the backup");
     }
@@ -161,18 +166,18 @@ public final class BackupFolder implements AutoCloseable {
   /** Checks that every row is in a file, and then writes the manifest. */
   public BackupApi.Manifest commit(BackupApi.Commit commit) throws IOException {
     BackupApi.Manifest manifest =
-        new BackupApi.Manifest(
-            commit.relations().stream().anyMatch(each -> each.schema().tag() != null)
-                ? FORMAT_VERSION_WITH_TAGS
-                : FORMAT_VERSION,
-            requestId,
-            analyst,
-            commit.dataset(),
-            commit.relations(),
-            commit.files());
+        ManifestChecksum.added(
+            new BackupApi.Manifest(
+                commit.relations().stream().anyMatch(each -> each.schema().tag() != null)
+                    ? FORMAT_VERSION_WITH_TAGS
+                    : FORMAT_VERSION,
+                requestId,
+                analyst,
+                commit.dataset(),
+                commit.relations(),
+                commit.files()));
     byte[] json = Json.encode(manifest);
-    if (!hasManifest(json)) {
-      requireUnderWay();
+    if (isUnderWay()) {
       try {
         BackupReader.requireEveryFile(handle.path(), manifest);
       } catch (InputError missing) {
@@ -182,6 +187,8 @@ public final class BackupFolder implements AutoCloseable {
                     .replace(handle.path().toString(), name.toString()));
       }
       publish(MANIFEST, out -> out.write(json));
+    } else if (!hasManifest(json)) {
+      throw notUnderWay(name);
     }
     // A repeated commit does this too: the node that wrote the manifest may not have got so far.
     Files.deleteIfExists(marker);
@@ -315,8 +322,12 @@ public final class BackupFolder implements AutoCloseable {
     }
   }
 
+  private boolean isUnderWay() {
+    return isMarker(marker) && !isFinished();
+  }
+
   private void requireUnderWay() {
-    if (!isMarker(marker) || isFinished()) {
+    if (!isUnderWay()) {
       throw notUnderWay(name);
     }
   }

@@ -157,6 +157,7 @@ public final class BackupReader implements RowSource {
 
   private static BackupApi.Manifest manifest(Path file) {
     BackupApi.Manifest manifest;
+    boolean isIntact;
     try (FileChannel channel = InputVersions.open(file)) {
       long size = channel.size();
       if (size > Math.min(LARGEST_MANIFEST_BYTES, Integer.MAX_VALUE)) {
@@ -164,6 +165,7 @@ public final class BackupReader implements RowSource {
       }
       byte[] json = Channels.newInputStream(channel).readNBytes((int) size);
       manifest = Json.decode(BackupApi.Manifest.class, json);
+      isIntact = ManifestChecksum.fits(manifest, json);
     } catch (IOException | IllegalArgumentException e) {
       throw new InputError(file.toString(), "this is not a readable manifest", REMEDY);
     }
@@ -173,6 +175,9 @@ public final class BackupReader implements RowSource {
           file.toString(),
           "this release cannot read a backup of format " + manifest.formatVersion(),
           "Use the release that made it, or a later one.");
+    }
+    if (!isIntact) {
+      throw new InputError(file.toString(), "it has changed since it was written", REMEDY);
     }
     return manifest;
   }

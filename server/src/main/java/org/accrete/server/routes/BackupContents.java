@@ -57,6 +57,22 @@ record BackupContents(List<Version> versions) {
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
   static BackupContents read(ClusterService service, Caller caller, BackupApi.Begin begin) {
     List<DatasetStatus.TagStatus> tags = await(service.tags(begin.dataset()));
+    try {
+      return read(service, caller, begin, tags);
+    } catch (Refusal refusal) {
+      throw refusal.kind() == Refusal.Kind.NOT_FOUND ? changing(begin) : refusal;
+    }
+  }
+
+  private static Refusal changing(BackupApi.Begin begin) {
+    return Refusal.unavailable("data set " + begin.dataset() + " is changing");
+  }
+
+  private static BackupContents read(
+      ClusterService service,
+      Caller caller,
+      BackupApi.Begin begin,
+      List<DatasetStatus.TagStatus> tags) {
     Map<String, Version> versions = new LinkedHashMap<>();
     for (Optional<DatasetStatus.TagStatus> tag :
         Stream.concat(
@@ -76,7 +92,7 @@ record BackupContents(List<Version> versions) {
         || !versions.entrySet().stream()
             .allMatch(
                 each -> each.getValue().relations().equals(relationsOf(each.getKey(), service)))) {
-      throw Refusal.unavailable("data set " + begin.dataset() + " is changing");
+      throw changing(begin);
     }
     return new BackupContents(List.copyOf(versions.values()));
   }

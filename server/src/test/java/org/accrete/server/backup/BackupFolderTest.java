@@ -157,6 +157,35 @@ class BackupFolderTest {
     assertEquals(0, blocks.size());
   }
 
+  @Test
+  void aManifestWithAnyBitOfItsDescriptionFlippedIsRefused() throws IOException {
+    backUp();
+    Path file = monday.resolve("backup.json");
+    byte[] json = Files.readAllBytes(file);
+    int end = Files.readString(file).indexOf(",\"crc32\"");
+    assertTrue(end > 0);
+    for (int bit = 0; bit < 8 * end; bit++) {
+      byte[] damaged = json.clone();
+      damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+      Files.write(file, damaged);
+      assertThrows(InputError.class, this::restore);
+    }
+  }
+
+  @Test
+  void aCommitThatItsRepeatOvertakesSucceedsToo() throws IOException {
+    BackupFolder.claim(allowed, target, "ann");
+    BackupApi.DataFile rows = write("ann", 1);
+    byte[] recipe = {'{', '}'};
+    try (BackupFolder slow = BackupFolder.open(allowed, target, "ann")) {
+      BackupApi.Manifest first = commit(rows);
+      slow.writeRecipe(
+          new BackupApi.RecipeFile(1, 2, BackupReader.checksum(recipe), List.of()), recipe);
+      assertEquals(first, commit(rows));
+    }
+    assertEquals(List.of("backup.json", "halo-000000.parquet"), names(monday));
+  }
+
   private void backUp() throws IOException {
     BackupFolder.claim(allowed, target, "ann");
     commit(write("ann", 1));
