@@ -13,6 +13,7 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
 import org.accrete.core.simulation.SnapshotList;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.simulation.ToySimulation.Code;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -116,6 +117,19 @@ class SimulationSurveyTest {
     assertEquals(List.of(0), numbers(read("0")));
     toy.renumberGroups();
     assertRefused("its Sizes gives group", () -> read("0"));
+  }
+
+  @Test
+  void anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9);
+    SimulationRecord loaded = read("0-1");
+    Files.delete(folder.resolve("snap_000.hdf5"));
+    Files.delete(folder.resolve("snap_001.hdf5"));
+    new ToySimulation(folder, Code.AREPO, 0, 2).add(2, 9, 9);
+    ExpectedFailure.of(
+        "run-with-equal-parameters.md",
+        "nothing was thrown",
+        () -> assertRefused("another run", () -> append(loaded)));
   }
 
   /** Reads every row, and returns the record. */
