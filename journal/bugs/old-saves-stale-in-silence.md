@@ -11,6 +11,9 @@ missed the replacement of its input, and any change in another data set.
 cluster has changed, its readers get a note, as they do when a known input changes elsewhere. Relations of an earlier backup that have no recipe are `UNRECORDED`, and
 their readers get the note once a load has changed their data set.
 
+Repartitioning under the earlier release erased the table's layout, which was the only evidence. The upgrade now also looks at the numbers of its parts. A table of
+one part, or one that 0.2.0 has converted, shows nothing, and is `UNRECORDED` too.
+
 **Not chosen.** Making them stale at every save would have refused the clustered loads that the next save must read, in the middle of the documented upgrade.
 
 **What no fix can reach.** An old backup does not tell a save from a load, nor name its inputs. If a relation from one was made from another data set, changes of that go unnoticed.

@@ -14,6 +14,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RowOrigin;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 
 /**
@@ -83,11 +84,10 @@ final class OlderFormats {
       DatasetEntry dataset, StoredRelation relation, List<Table> segments) {
     List<Table> tables = relation.tables().stream().map(state::table).toList();
     Table first = tables.getFirst();
-    boolean mayBeSaved = relation.version() == 0 && computed.contains(state.sourceOf(first.id()));
     RowOrigin origin =
         new UnrecordedOrigins(state, dataset)
             .of(relation)
-            .orElse(mayBeSaved ? RowOrigin.PERHAPS_SAVED : RowOrigin.LOADED);
+            .orElseGet(() -> relation.version() == 0 ? originOf(first) : RowOrigin.LOADED);
     if (tables.stream().allMatch(table -> table.span().isPresent())) {
       return relation.from(origin);
     }
@@ -112,6 +112,20 @@ final class OlderFormats {
             .in(kept)
             .grownBy(state.rows(relation), relation.version());
     return wasChosen ? whole.clusteredBy(first.key().getFirst()) : whole;
+  }
+
+  /**
+   * For a relation that is older than recipes. Repartitioning erased layouts, but left the parts: a
+   * load numbers its blocks, and a stage gives each of its parts the number 0.
+   */
+  private RowOrigin originOf(Table first) {
+    List<Part> parts = first.inRuns() ? List.of() : state.parts(first.id());
+    if (computed.contains(state.sourceOf(first.id()))) {
+      return RowOrigin.PERHAPS_SAVED;
+    } else if (parts.stream().anyMatch(part -> part.ordinal() > 0)) {
+      return RowOrigin.LOADED;
+    }
+    return parts.size() > 1 ? RowOrigin.PERHAPS_SAVED : RowOrigin.UNRECORDED;
   }
 
   /** Release 0.2.0 may have taken the relation for another, so nothing continues from its work. */

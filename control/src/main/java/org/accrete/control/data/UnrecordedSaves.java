@@ -89,7 +89,7 @@ final class UnrecordedSaves {
     return doubtful.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "An earlier release kept no record of how these were made, and data has changed since: %s. If a query saved one, run that again with --replace. If one was loaded, say so by appending an empty file to it."
+            "These may be stale, since data has changed and an earlier release kept no record of how they were made: %s. If a query saved one, run that again with --replace. If one was loaded, say so by appending an empty file to it."
                 .formatted(String.join(", ", doubtful)));
   }
 

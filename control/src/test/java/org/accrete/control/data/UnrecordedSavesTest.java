@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
@@ -20,8 +21,10 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +81,40 @@ class UnrecordedSavesTest {
     assertEquals(
         List.of(new Recipe.Input("box", "edge", 0)),
         UnrecordedSaves.recipeOf(workingState.state(), submission, 1).inputs());
+  }
+
+  @Test
+  void aRepartitionedTableIsJudgedByItsParts() {
+    storeRepartitioned("sealed", 0, 0);
+    storeRepartitioned("blocks", 0, 1);
+    storeRepartitioned("either", 0);
+    workingState.put(DatasetEntry.empty("box", "ada", 0).with(relations, 0));
+    OlderFormats.upgrade(workingState);
+
+    assertEquals(
+        List.of(RowOrigin.PERHAPS_SAVED, RowOrigin.LOADED, RowOrigin.UNRECORDED),
+        workingState.state().find(DatasetEntry.class, "box").orElseThrow().relations().stream()
+            .map(DatasetEntry.StoredRelation::origin)
+            .toList());
+  }
+
+  private void storeRepartitioned(String name, int... ordinals) {
+    store(name, new Route.Anywhere(), List.of(), 0);
+    Table table = workingState.state().table(relations.getLast().tables().getFirst());
+    workingState.putTable(
+        new Table(
+            table.id(),
+            table.types(),
+            table.route(),
+            table.key(),
+            table.statistics(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            false),
+        IntStream.range(0, ordinals.length)
+            .mapToObj(at -> new Part(table.id(), at, ordinals[at], 1, 1, 0))
+            .toList());
   }
 
   private static SubmissionEntry saving(Map<String, List<Long>> stored) {

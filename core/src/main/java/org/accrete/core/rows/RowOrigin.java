@@ -32,7 +32,7 @@ public enum RowOrigin {
   /** A query saved the relation, and an earlier release's backup does not say if it then grew. */
   @Tag(8)
   SAVED_AND_PERHAPS_LOADED,
-  /** They are from an earlier release's backup, which says nothing of them. */
+  /** An earlier release stored them, and its folder or backup says nothing of them. */
   @Tag(9)
   UNRECORDED;
 
