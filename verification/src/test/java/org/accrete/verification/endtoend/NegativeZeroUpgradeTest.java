@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,11 +62,15 @@ class NegativeZeroUpgradeTest {
       client.json("query --dataset least -D declared -e \"%s\"".formatted(LEAST.formatted("min")));
       assertEquals(List.of("0\t1"), shell.sortedLines("declared/least.csv"));
       client.json("query --dataset least -D undeclared -e \"%s\"".formatted(LEAST.formatted("")));
-      // Both rows were saved, so a plain relation has both, as it has if they are read from a file.
+      // A file says nothing of a merged column, so it gives both rows.
       shell.write("least.facts", "-0\t2\n0\t1\n");
       shell.json("run -D from-file -e \"%s\"".formatted(LEAST.formatted("")));
       assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("from-file/least.csv"));
-      assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("undeclared/least.csv"));
+      List<String> undeclared = shell.sortedLines("undeclared/least.csv");
+      ExpectedFailure.of(
+          "both-zeros-as-keys.md",
+          "but was: <[0\t1, 0\t2]>",
+          () -> assertEquals(List.of("0\t1"), undeclared));
     } finally {
       try (stored) {
         node.destroyForcibly().waitFor();
