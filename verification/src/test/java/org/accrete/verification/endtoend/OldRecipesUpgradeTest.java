@@ -27,22 +27,34 @@ class OldRecipesUpgradeTest {
         Shell client = shell.with("ACCRETE_CLUSTER", stored.text());
         client.until("cluster status", now -> now.get("ready").asBoolean());
         client.json("restore copy backup");
-        assertRenewed(client, "box");
-        assertRenewed(client, "copy");
+        for (String dataset : List.of("box", "copy")) {
+          assertEquals(List.of("missed", "renamed"), stale(client, dataset));
+          client.json("load " + dataset + " --schema later.dl -F more --append");
+          assertEquals(List.of("missed", "renamed", "waiting"), stale(client, dataset));
+        }
+        assertRenewed(client);
       } finally {
         node.destroyForcibly().waitFor();
       }
     }
   }
 
-  private static void assertRenewed(Shell client, String dataset) throws Exception {
-    client.run("refresh " + dataset).expect(1, "renamed was not refreshed", "has no column `a`");
-    client.json("drop " + dataset + " --relation renamed");
-    client.json("load " + dataset + " --schema later.dl -F more --append");
-    assertEquals("[\"waiting\"]", client.json("refresh " + dataset).get("refreshed").toString());
+  private static List<String> stale(Shell client, String dataset) throws Exception {
+    return client
+        .json("describe " + dataset)
+        .get("dataset")
+        .get("relations")
+        .findParents("stale")
+        .stream()
+        .filter(relation -> relation.get("stale").asBoolean())
+        .map(relation -> relation.get("name").asText())
+        .toList();
+  }
 
-    client.json("query read.dl -D " + dataset + " --dataset " + dataset);
-    assertEquals(List.of("1"), client.sortedLines(dataset + "/waiting.csv"));
-    assertEquals(List.of("1", "5"), client.sortedLines(dataset + "/missed.csv"));
+  private static void assertRenewed(Shell client) throws Exception {
+    client.run("refresh box").expect(1, "renamed was not refreshed", "has no column `a`");
+    client.json("query read.dl -D out --dataset box");
+    assertEquals(List.of("1"), client.sortedLines("out/waiting.csv"));
+    assertEquals(List.of("1", "5"), client.sortedLines("out/missed.csv"));
   }
 }
