@@ -1,6 +1,8 @@
 # A load that meets no fault
 
-**Outcome.** A load that is long enough to have been checkpointed now sends and writes 11 to 29% less in simulation. A shorter one gains a few per cent of processor time and no time on eight nodes, where one case got slower, and a tenth among 56.
+**Undone.** Loads [take checkpoints again](../bugs/long-load-without-checkpoints.md), and have the usual buffers, frames and waves. Only the last three changes under "What was built" remain.
+
+**Outcome at the time.** A load that is long enough to have been checkpointed now sends and writes 11 to 29% less in simulation. A shorter one gains a few per cent of processor time and no time on eight nodes, where one case got slower, and a tenth among 56.
 So the aim of a load as fast as the old plain one is still missed, and so are both targets for Parquet. The price is that a long load's first fault costs more than it did.
 [On separate machines](../runs/release-0.2-on-machines.md#200-machines), no gain could be told from the differences between sittings.
 

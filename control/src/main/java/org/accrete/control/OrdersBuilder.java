@@ -31,9 +31,6 @@ import org.accrete.storage.manifest.Manifest;
 
 /** Turns the shared state into what the engine and storage are told. */
 final class OrdersBuilder {
-  /** Fewer rows fill no frame or buffer, and are sorted long before any checkpoint is due. */
-  private static final long LARGE_LOAD_ROWS = 100_000;
-
   private final ClusterView view;
   private final List<Replicas> placement;
   private final TakeoverCost takeover;
@@ -123,7 +120,7 @@ final class OrdersBuilder {
         state.counters().nextTable());
   }
 
-  private StageOrder order(
+  private static StageOrder order(
       Catalogue state, RunningStage stage, long firstTable, List<Part> lostParts) {
     Map<Long, List<Part>> inputs = new LinkedHashMap<>();
     stage.plan().inputs().forEach(table -> inputs.put(table.id(), state.parts(table)));
@@ -138,18 +135,7 @@ final class OrdersBuilder {
         stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
         stage.suspended(),
         stage.afterFault(),
-        lostParts,
-        isUndisturbedLoad(state, stage));
-  }
-
-  private boolean isUndisturbedLoad(Catalogue state, RunningStage stage) {
-    return stage.plan().onlyRepartitions()
-        && state.all(LoadEntry.class).stream().anyMatch(load -> load.query() == stage.query())
-        && stage.plan().inputs().stream().mapToLong(each -> each.statistics().rows()).sum()
-            >= LARGE_LOAD_ROWS
-        && !stage.afterFault()
-        && stage.rewinds().getFirst().epoch() == view.epoch().number()
-        && placement.stream().noneMatch(Replicas::movesSoon);
+        lostParts);
   }
 
   private static StageOrder.Snapshot snapshot(

@@ -28,9 +28,6 @@ final class CreditWindows {
   /** A worker of a member, and one of its windows. */
   record CreditKey(int member, int worker, int level) {}
 
-  /** A window that has not been widened. */
-  final int windowBytes;
-
   private final SharedCredit shared;
 
   private final int creditBytes;
@@ -44,7 +41,7 @@ final class CreditWindows {
     this.shared = shared;
     this.creditBytes = creditBytes;
     int credits = members > RoutingPolicy.DEFAULT.directNodes() ? RELAYED_CREDITS : 1;
-    windowBytes = creditBytes / (Math.max(members, 4) / credits);
+    int windowBytes = creditBytes / (Math.max(members, 4) / credits);
     // What a node's workers hold back together is under half a window, so a sender never starves.
     returnBytes = windowBytes / (2 * workers);
     windows = new int[members];
@@ -59,11 +56,6 @@ final class CreditWindows {
       windows[member] =
           Math.max(windows[member], RELAYED_CREDITS * creditBytes / neighbours.length);
     }
-  }
-
-  /** Only before anything is spent. */
-  void widenEachBy(int bytes) {
-    Arrays.setAll(windows, member -> windows[member] + bytes);
   }
 
   boolean available(int level) {

@@ -25,9 +25,6 @@ final class FrameWriter {
   private static final int LEAST_FRAME_BYTES = 1 << 10;
   private static final int MOST_FRAME_BYTES = 64 << 10;
 
-  /** Its buffer stays small enough for the collector to treat it as an ordinary object. */
-  private static final int MOST_BULK_FRAME_BYTES = 192 << 10;
-
   /**
    * One vector of long symbols can exceed its credit many times. A step writes this much of the
    * heap.
@@ -44,12 +41,11 @@ final class FrameWriter {
   private final BatchCounter batchCounter;
   final SymbolDictionary symbols;
   private final ByteSink[] frames;
-  private final long roomPerFrame;
+  private final int frameBytes;
   private final BitSet started = new BitSet();
   private final long[] column;
   private final long mostTextBytesPerStep;
   private final Map<Integer, Queue<Deferred>> deferredByLevel = new TreeMap<>();
-  private int frameBytes;
   private long bytesSent;
   private long textBytesInStep;
   int hops;
@@ -68,17 +64,9 @@ final class FrameWriter {
     this.batchCounter = batchCounter;
     this.symbols = symbols;
     frames = new ByteSink[routes.members()];
-    roomPerFrame = shareBytes / routes.members();
-    frameBytes = Math.clamp(roomPerFrame, LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
+    frameBytes = Math.clamp(shareBytes / routes.members(), LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
     column = new long[limits.vectorRows()];
     mostTextBytesPerStep = limits.heapBytes() / TEXT_PER_HEAP;
-  }
-
-  /** Makes frames as long as there is room for, up to about this. Says how long they are. */
-  int sizeForBulk(int mostBytes) {
-    frameBytes =
-        Math.clamp(Math.min(roomPerFrame, mostBytes), LEAST_FRAME_BYTES, MOST_BULK_FRAME_BYTES);
-    return frameBytes;
   }
 
   /** Writes {@code count} of the rows, from the {@code first} on. */

@@ -54,7 +54,6 @@ public final class Outbox implements RowSender, AutoCloseable {
   private final boolean[] behind;
   private boolean[] rebuilt = {};
   private boolean onlyForRestored;
-  private boolean prefersFullFrames;
   private int generation;
   private int senderCount;
   private long rowsReceived;
@@ -129,20 +128,6 @@ public final class Outbox implements RowSender, AutoCloseable {
   public void restrictToRebuilt(IntStream wanted) {
     rebuilt = new boolean[partitions];
     wanted.forEach(partition -> rebuilt[partition] = true);
-  }
-
-  /**
-   * Says that no row is urgent. The windows grow by all that an unsent frame can hold, so one that
-   * is spent opens again without a {@link #flush}.
-   */
-  public void preferFullFrames() {
-    prefersFullFrames = true;
-    credits.widenEachBy(frameWriter.sizeForBulk(credits.windowBytes / 2));
-  }
-
-  /** Whether a worker that has more rows to send need not {@link #flush} between waves. */
-  public boolean mayFillFrames() {
-    return prefersFullFrames && !credits.isShared() && !frameWriter.isDeferring(0);
   }
 
   @Override

@@ -35,12 +35,6 @@ import org.accrete.runtime.state.StoredRun;
 public final class PartitionWriter implements RunFlusher {
   private static final int FEW_VECTORS = 16;
 
-  /**
-   * No checkpoint waits for a load's buffer to be sorted, so it takes what memory allows, up to
-   * this.
-   */
-  private static final int BUFFERS_OF_A_LOAD = 8;
-
   private final StageOrder order;
   private final int partition;
   private final RuntimeLimits limits;
@@ -84,7 +78,7 @@ public final class PartitionWriter implements RunFlusher {
 
   @Override
   public long mostBufferBytes() {
-    return (order.undisturbedLoad() ? BUFFERS_OF_A_LOAD : 1) * limits.sortBufferBytes();
+    return limits.sortBufferBytes();
   }
 
   @Override

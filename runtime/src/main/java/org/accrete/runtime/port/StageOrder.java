@@ -7,8 +7,8 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.table.Part;
 
 /**
- * A stage that should be running. Only {@code rewinds}, {@code snapshot}, {@code suspended} and
- * {@code undisturbedLoad} change in its life.
+ * A stage that should be running. Only {@code rewinds}, {@code snapshot} and {@code suspended}
+ * change in its life.
  *
  * @param id never used again
  * @param analyst workers share their time equally between analysts
@@ -20,8 +20,6 @@ import org.accrete.core.table.Part;
  * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
  * @param afterFault whether its query had met a fault before the stage began
  * @param lostParts if there are any, the stage has run before, and seals only these again
- * @param undisturbedLoad whether it clusters a large load, has met no fault, and no partition is
- *     about to move. Nothing then waits for any one of its rows, so it is run for throughput alone
  */
 public record StageOrder(
     long id,
@@ -34,8 +32,7 @@ public record StageOrder(
     Optional<Snapshot> snapshot,
     boolean suspended,
     boolean afterFault,
-    List<Part> lostParts,
-    boolean undisturbedLoad) {
+    List<Part> lostParts) {
   /** Whether the partition is to write a part for this store, if it has any rows. */
   public boolean seals(int store, int partition) {
     return plan.stores().get(store).seal().isPresent()

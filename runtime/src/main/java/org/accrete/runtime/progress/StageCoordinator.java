@@ -156,9 +156,6 @@ final class StageCoordinator {
       return;
     }
     pacer.returned(nowNanos - metrics.startNanos, stages, nowNanos);
-    if (order.undisturbedLoad()) {
-      pacer.slacken(nowNanos - metrics.startNanos, nowNanos);
-    }
     gather = Gather.NOTHING;
     usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
     boolean complete = report.counts().answered() == partitions;
@@ -177,17 +174,14 @@ final class StageCoordinator {
       pacer.delay(nowNanos, SECOND_NANOS);
     } else if (complete) {
       settleSnapshot(wave, report, nowNanos);
-      // Checkpoints would cost every load more than they can save after a first fault.
-      if (!order.undisturbedLoad()) {
-        checkpointPolicy.observe(
-            order,
-            new CheckpointPolicy.Progress(
-                report.workload().memoryBytes(),
-                report.workload().pending(),
-                metrics.busyNanos(),
-                report.workload().hasSpilled() ? 1 : metrics.shareInRules()),
-            nowNanos);
-      }
+      checkpointPolicy.observe(
+          order,
+          new CheckpointPolicy.Progress(
+              report.workload().memoryBytes(),
+              report.workload().pending(),
+              metrics.busyNanos(),
+              report.workload().hasSpilled() ? 1 : metrics.shareInRules()),
+          nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
         case RUNNING -> watchForFixpoint(wave, report, nowNanos);

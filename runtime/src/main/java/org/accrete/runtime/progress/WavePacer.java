@@ -6,7 +6,6 @@ package org.accrete.runtime.progress;
  */
 final class WavePacer {
   private static final int AGE_PER_GAP = 100;
-  private static final int AGE_PER_SLACK_GAP = 50;
   private static final int AGE_PER_CROWDED_GAP = 16;
   private static final long FIRST_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long LAST_TIMEOUT_NANOS = 16 * FIRST_TIMEOUT_NANOS;
@@ -57,15 +56,6 @@ final class WavePacer {
     delay(
         nowNanos,
         Math.max(Math.min(gapNanos, greatestGapNanos), Math.min(turnsNanos, bearableNanos)));
-  }
-
-  /**
-   * For a stage whose waves only find its end. Each wave cuts a frame short on every link, so the
-   * next waits for as long as would not show in a stage of this age.
-   */
-  void slacken(long ageNanos, long nowNanos) {
-    long gapNanos = Math.min(ageNanos / AGE_PER_SLACK_GAP, greatestCrowdedGapNanos);
-    delay(nowNanos, Math.max(nanosToNext(nowNanos), gapNanos));
   }
 
   void sendNow(long nowNanos) {

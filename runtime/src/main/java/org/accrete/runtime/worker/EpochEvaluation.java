@@ -156,9 +156,6 @@ final class EpochEvaluation implements AutoCloseable {
     if (!assignment.order.lostParts().isEmpty()) {
       outbox.restrictToRebuilt(assignment.order.lostParts().stream().mapToInt(Part::partition));
     }
-    if (assignment.order.undisturbedLoad()) {
-      outbox.preferFullFrames();
-    }
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     flushScheduler = new FlushScheduler(ownedPartitions, memory);
@@ -258,9 +255,7 @@ final class EpochEvaluation implements AutoCloseable {
     for (SliceAggregator aggregator : aggregators) {
       work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
-    boolean fillsFrames = outbox.mayFillFrames() && mayFire && deltaScheduler.pending() > 0;
-    if (!fillsFrames
-        && flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
+    if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
     work += paging;

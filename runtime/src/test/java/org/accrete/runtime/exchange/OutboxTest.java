@@ -92,24 +92,6 @@ class OutboxTest {
     }
   }
 
-  /** The usual window here is narrower than a frame, as it is among hundreds of nodes. */
-  @Test
-  void aWorkerThatFillsItsFramesGetsItsCreditBackWithoutAFlush() {
-    RuntimeLimits limits =
-        new RuntimeLimits(1024, 1024, 64 << 10, 4096, 1 << 20, 1 << 15, 1, 1, 1 << 30);
-    try (Outbox outbox = outbox(CHANNELS, 200, limits, new SymbolDictionary(), inbox)) {
-      outbox.preferFullFrames();
-      for (long first = 0; first < 1 << 20; first += 1024) {
-        assertTrue(outbox.mayFillFrames() && outbox.hasCredit(0));
-        outbox.send(0, new long[][] {LongStream.range(first, first + 1024).toArray()}, 1024, 0, 0);
-        for (Batch batch; (batch = inbox.poll(Inbox.STORES)) != null; ) {
-          outbox.consumed(batch);
-        }
-        outbox.collectCredit(inbox);
-      }
-    }
-  }
-
   private static Outbox outbox(
       List<Channel> channels,
       int partitions,

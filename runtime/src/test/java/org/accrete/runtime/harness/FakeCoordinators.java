@@ -91,8 +91,7 @@ final class FakeCoordinators implements StageDecisions {
             Optional.empty(),
             false,
             false,
-            List.of(),
-            false);
+            List.of());
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
@@ -240,8 +239,7 @@ final class FakeCoordinators implements StageDecisions {
                     snapshot,
                     suspended,
                     false,
-                    List.of(),
-                    false))
+                    List.of()))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

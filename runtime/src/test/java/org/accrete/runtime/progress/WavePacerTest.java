@@ -32,15 +32,6 @@ class WavePacerTest {
     assertEquals(4_500 * MILLISECOND, pacer.nanosToNext(3_000 * MILLISECOND));
   }
 
-  @Test
-  void slackWavesAreAFiftiethOfTheAgeApartUpToThreeGenerations() {
-    WavePacer pacer = new WavePacer(100 * MILLISECOND, 24, 0);
-    pacer.slacken(2_000 * MILLISECOND, 0);
-    assertEquals(40 * MILLISECOND, pacer.nanosToNext(0));
-    pacer.slacken(100_000 * MILLISECOND, 0);
-    assertEquals(300 * MILLISECOND, pacer.nanosToNext(0));
-  }
-
   private static long gapMillis(long ageMillis, int stages, long tripMillis) {
     WavePacer pacer = new WavePacer(100 * MILLISECOND, 24, 0);
     long now = ageMillis * MILLISECOND;
