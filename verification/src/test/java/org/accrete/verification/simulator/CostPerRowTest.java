@@ -215,7 +215,7 @@ class CostPerRowTest {
                   Collectors.toMap(
                       QueryReport.Output::relation,
                       output -> new OutputDigest(output.rows(), output.digest()))));
-      assertTrue(checkpointBytes > rows / 2, "no stage counted as long");
+      assertTrue(checkpointBytes > rows, "no stage counted as long");
 
       assertAgree(query.less(new ResourceUsage(lastWaveBytes, 0, 0)), report.resources());
       return List.of(

@@ -1,7 +1,6 @@
 package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LongLoadTest {
   @ParameterizedTest
   @CsvSource({"KILL, 30", "KILL, 90", "EMPTY_DISK, 60", "PAUSE, 60", "BLACKOUT, 60"})
-  void takesCheckpointsOnlyOnceItHasMetAFault(FaultType fault, int percentDone) {
+  void itsFirstFaultCostsAtMostAMinute(FaultType fault, int percentDone) {
     ScenarioBatch.silenceNodes();
     new Drill("LONG_LOAD", DrillSettings.slow(6), cluster -> play(cluster, fault, percentDone))
         .seeded(percentDone)
@@ -54,16 +53,19 @@ class LongLoadTest {
         });
     long startNanos = cluster.timeline().now();
     long undisturbed = cluster.submitClustered(job, "from");
-    assertTrue(
-        cluster.timeline().now() - startNanos > 60 * SECOND, "the load is too short to tell");
-    assertEquals(0, checkpointFrames.get());
+    long undisturbedNanos = cluster.timeline().now() - startNanos;
+    assertTrue(undisturbedNanos > 60 * SECOND, "the load is too short to tell");
+    assertTrue(checkpointFrames.get() > 0, "the load took no checkpoints");
     long bytesOfALoad = factBytes.get();
     cluster.finish(undisturbed);
     cluster.settle();
 
     checkpointFrames.set(0);
     faultAtBytes.set(factBytes.get() + bytesOfALoad * percentDone / 100);
+    startNanos = cluster.timeline().now();
     long disturbed = cluster.submitClustered(job, "from");
+    long lostNanos = cluster.timeline().now() - startNanos - undisturbedNanos;
+    cluster.assertAtMost("seconds that the fault cost", (double) lostNanos / SECOND, 60);
     assertTrue(checkpointFrames.get() > 0);
     cluster.finish(disturbed);
   }
