@@ -7,7 +7,7 @@ On real processes a delay of 16 s was reported as 0.7. An outage of any length c
 survivor has none. Nothing after the redoing was counted: new backups' checkpoints, the returned node's idle time, and the rewind of the handover.
 After an outage only wall clocks know its length, and [one wrong clock had expired receipts](../decisions/control-plane.md).
 
-**Fix.** Every worker also times how much running a rewind undid (`UndoneTime`), and the first firing after a takeover counts as redone. Until the placement is even again, the
+**Fix.** Every worker also times how much running a rewind undid (`StandingTotal`), and the first firing after a takeover counts as redone. Until the placement is even again, the
 fault is also charged with further epochs, with the time that busy workers spend on new backups, and with what an even placement on the live nodes would save. The rest of
 a long outage is reported if most nodes' clocks agree with the leader's, and still makes nothing expire. The figure is still an estimate. Where a drill's own time is steady, it is now up to 10 s too high, and in components it was too low for [another reason](restored-parents-are-worse.md). A query is shown as recovering for longer.
 Two things are left out on purpose: the work that a machine would have done while it was away, which is not lost work, and more than 30 s of an outage whose length no second clock confirms, as on a lone node.

@@ -9,7 +9,7 @@ Twenty seconds assumes that one backup does all of a lost node's work again. On 
 ## The options
 | option | verdict |
 | --- | --- |
-| A load never checkpoints | Not built [until later](undisturbed-loads.md). Promise 4 speaks only of queries, but a crash would cost in proportion to the load, and counts and index builds would gain nothing. |
+| A load never checkpoints | [Built later, and undone](undisturbed-loads.md). Promise 4 speaks only of queries, but a crash would cost in proportion to the load, and counts and index builds would gain nothing. |
 | A backup keeps its runs as its copy, and merges only on taking over | Not built. A copy would no longer be a file with the part's checksum, on which repair, scrubbing and mending rely. It saves less than having no runs at all. |
 | **Estimate what the loss would cost** | Chosen (`7f03a1dd`). |
 

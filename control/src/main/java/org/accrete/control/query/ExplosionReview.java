@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Source;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 
 /**
@@ -20,7 +22,8 @@ import org.accrete.runtime.port.StageProgress;
  * each rule.
  *
  * <p>It rounds the rule's joins down to a power of two, and asks whenever that changes. So a new
- * leader asks at once what the last one asked, and gets the same answer.
+ * leader asks at once what the last one asked, and gets the same answer. Joins that a fault has had
+ * repeated count once.
  */
 final class ExplosionReview {
   /** A join has exploded if it has dropped this many rows for each that the stage reads. */
@@ -29,6 +32,7 @@ final class ExplosionReview {
   /** So many joined rows may have led to each that was derived. */
   private static final long KEPT = 8;
 
+  private final RepeatedJoins repeats = new RepeatedJoins();
   private long reviewedStage = -1;
   private Map<String, Long> joins = Map.of();
   private Future<Boolean> verdict = CompletableFuture.completedFuture(false);
@@ -55,27 +59,30 @@ final class ExplosionReview {
     return Optional.empty();
   }
 
-  private static Map<String, Long> explodedJoins(
+  private Map<String, Long> explodedJoins(
       RunningStage stage, StageProgress progress, PlannerThresholds thresholds) {
     long read = stage.plan().inputs().stream().mapToLong(each -> each.statistics().rows()).sum();
     long many = Math.max(thresholds.largeRows(), EXPLOSION * read);
-    if (progress.phase() != StageProgress.Phase.RUNNING || progress.joined() <= many) {
+    if (progress.phase() != StageProgress.Phase.RUNNING) {
+      return Map.of();
+    }
+    List<PipelineStats> counts = repeats.leaveOut(stage, progress);
+    long total = counts.stream().mapToLong(PipelineStats::joined).sum();
+    if (total <= many) {
       return Map.of();
     }
     Map<String, Long> byRule = new TreeMap<>();
-    for (int at = 0; at < progress.pipelines().size(); at++) {
+    for (int at = 0; at < counts.size(); at++) {
       Pipeline pipeline = stage.plan().pipelines().get(at);
       if (!(pipeline.source() instanceof Source.Fired)) {
         byRule.merge(
             SemijoinReduction.observationOf(pipeline.rule()),
-            progress.pipelines().get(at).joined() - KEPT * progress.pipelines().get(at).derived(),
+            counts.get(at).joined() - KEPT * counts.get(at).derived(),
             Long::sum);
       }
     }
     // The rest of the stage would be done again too.
-    byRule
-        .values()
-        .removeIf(joined -> 2 * joined <= progress.joined() || Long.highestOneBit(joined) <= many);
+    byRule.values().removeIf(joined -> 2 * joined <= total || Long.highestOneBit(joined) <= many);
     byRule.replaceAll((_, joined) -> Long.highestOneBit(joined));
     return byRule;
   }

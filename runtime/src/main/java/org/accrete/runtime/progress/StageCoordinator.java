@@ -111,6 +111,7 @@ final class StageCoordinator {
     order = latest;
     if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
       phase = Phase.RUNNING;
+      metrics.repeatedRows.undergo(order.rewinds());
       admitsCentres = order.rewinds().size() == 1;
       generations = new GenerationClock(order.rewinds().size() - 1, generationNanos, nowNanos);
       pacer.sendNow(nowNanos);
@@ -191,6 +192,7 @@ final class StageCoordinator {
   }
 
   private void chooseRewind(WaveReport report, long nowNanos) {
+    metrics.repeatedRows.recovering(order.plan().stores(), report.workload());
     WaveReport.PartitionCounts counts = report.counts();
     Rewind next = order.rewinds().getLast().next(epoch, counts.covers(), counts.restored());
     decisions.rewind(
@@ -201,6 +203,7 @@ final class StageCoordinator {
   }
 
   private void watchForFixpoint(Wave wave, WaveReport report, long nowNanos) {
+    metrics.repeatedRows.running(wave.generation(), order.plan().stores(), report.workload());
     if (termination.observe(report.activity().idle(), report.activity().all())) {
       conclude(wave, report, nowNanos);
       return;
@@ -292,10 +295,16 @@ final class StageCoordinator {
     snapshotSettledNanos = nowNanos;
   }
 
+  /** Until the rewind is chosen, nothing fires, and it is unknown which rows will come again. */
+  private boolean isOverQuotaByRepeats(WaveReport.Workload workload) {
+    return phase == Phase.RECOVERING
+        || metrics.repeatedRows.chargedBytes(order.plan().stores(), workload) <= order.quotaBytes();
+  }
+
   private Optional<String> limitPassed(WaveReport.Workload workload) {
     if (order.rewinds().size() >= Generation.MAX_ATTEMPTS) {
       return Optional.of("it has been interrupted " + Generation.MAX_ATTEMPTS + " times");
-    } else if (workload.memoryBytes() <= order.quotaBytes()) {
+    } else if (workload.memoryBytes() <= order.quotaBytes() || isOverQuotaByRepeats(workload)) {
       return Optional.empty();
     }
     List<Long> rows = workload.rowsByStore();

@@ -17,6 +17,7 @@ final class StageMetrics {
   private static final NodeId THE_REST = new NodeId("the-rest:0");
 
   final long startNanos;
+  final RepeatedRows repeatedRows = new RepeatedRows();
   private final Map<NodeId, NodeUsage> usage = new TreeMap<>();
   private NodeUsage total = NodeUsage.NONE;
   private List<StageProgress.NodeLoad> nodes = List.of();

@@ -49,7 +49,7 @@ public final class ReplayProgress {
 
   private final Debts facts = new Debts();
   private final Debts nanos = new Debts();
-  private final UndoneTime undone = new UndoneTime();
+  private final StandingTotal undone = new StandingTotal();
 
   /** The epochs since {@code afterEpoch} went back to the point, and made so many facts pending. */
   public void rewound(long afterEpoch, int point, long pendingAgain) {
@@ -68,7 +68,7 @@ public final class ReplayProgress {
 
   /** The stage has run for so much longer, in this generation. */
   public void ran(int generation, long forNanos) {
-    undone.ran(generation, forNanos);
+    undone.add(generation, forNanos);
     nanos.pay(forNanos);
   }
 

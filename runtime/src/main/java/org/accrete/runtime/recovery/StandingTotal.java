@@ -6,34 +6,38 @@ import java.util.TreeMap;
 import org.accrete.runtime.port.Rewind;
 
 /**
- * How much of a stage's running time a rewind undoes, as one worker saw it pass. The facts that a
- * rewind makes pending cannot tell that: what a lost node had not saved, nobody knows of.
+ * An amount that grows as a stage runs, such as its time, less what rewinds have undone. The facts
+ * that a rewind makes pending cannot tell that: what a lost node had not saved, nobody knows of.
  */
-final class UndoneTime {
+public final class StandingTotal {
   /** Several minutes' worth. A rewind goes further only if it goes to the start. */
   private static final int MOST_GENERATIONS = 512;
 
-  /** By generation, what {@link #standingNanos} was when it began. */
+  /** By generation, what {@link #standing} was when it began. */
   private final NavigableMap<Integer, Long> beginnings = new TreeMap<>();
 
-  /** The running time that no rewind has undone. */
-  private long standingNanos;
+  private long standing;
 
-  void ran(int generation, long nanos) {
-    beginnings.putIfAbsent(generation, standingNanos);
-    standingNanos += nanos;
+  public void add(int generation, long amount) {
+    beginnings.putIfAbsent(generation, standing);
+    standing += amount;
     if (beginnings.size() > MOST_GENERATIONS) {
       beginnings.pollFirstEntry();
     }
   }
 
-  long rewind(int point) {
+  public long standing() {
+    return standing;
+  }
+
+  /** Says how much that undoes. */
+  public long rewind(int point) {
     Map.Entry<Integer, Long> firstUndone = beginnings.higherEntry(point);
-    long keptNanos =
-        point == Rewind.NOTHING ? 0 : firstUndone == null ? standingNanos : firstUndone.getValue();
-    long undoneNanos = standingNanos - keptNanos;
-    standingNanos = keptNanos;
+    long kept =
+        point == Rewind.NOTHING ? 0 : firstUndone == null ? standing : firstUndone.getValue();
+    long undone = standing - kept;
+    standing = kept;
     beginnings.tailMap(point, false).clear();
-    return undoneNanos;
+    return undone;
   }
 }

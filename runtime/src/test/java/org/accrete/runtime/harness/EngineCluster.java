@@ -15,6 +15,7 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.port.StageProgress;
 
 /**
  * The nodes, and the clock. In each millisecond every worker takes one step, and whatever is not
@@ -79,6 +80,11 @@ final class EngineCluster {
 
   Collection<FakeNode> nodes() {
     return nodes.values();
+  }
+
+  /** The running stage, as the leader last saw it. */
+  Optional<StageProgress> progress() {
+    return coordinators.stage().flatMap(node(coordinators.leader()).engine::progress);
   }
 
   void tick() {

@@ -75,6 +75,14 @@ final class FakeCoordinators implements StageDecisions {
     return started != null;
   }
 
+  Optional<Long> stage() {
+    return Optional.ofNullable(started).map(StageOrder::id);
+  }
+
+  NodeId leader() {
+    return members.first();
+  }
+
   void start(StagePlan plan, long quotaBytes) {
     Map<Long, List<Part>> inputs = new TreeMap<>();
     plan.inputs().forEach(table -> inputs.put(table.id(), tables.parts(table.id())));

@@ -1,0 +1,54 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
+import org.accrete.control.state.RunningStage;
+import org.accrete.runtime.port.PipelineStats;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * Takes what rewinds have had done twice out of the counts of a query's running stage. After a
+ * rewind to the start, counting begins again. After any other, it pauses for the redoing.
+ */
+final class RepeatedJoins {
+  private long stageId = -1;
+  private long epoch = -1;
+  private List<PipelineStats> seen = List.of();
+  private List<PipelineStats> repeated = List.of();
+
+  /** For progress that is running. */
+  List<PipelineStats> leaveOut(RunningStage stage, StageProgress progress) {
+    if (stage.id() != stageId) {
+      stageId = stage.id();
+      seen = List.of();
+      repeated = List.of();
+    }
+    List<PipelineStats> all = progress.pipelines();
+    Rewind last = stage.rewinds().getLast();
+    if (all.isEmpty() || stage.rewinds().size() == 1) {
+      seen = all;
+      return all;
+    } else if (last.epoch() != progress.epoch()) {
+      return List.of();
+    }
+    if (last.point() == Rewind.NOTHING) {
+      repeated = epoch == last.epoch() ? repeated : all;
+    } else if (progress.redoing() && !seen.isEmpty()) {
+      repeated = combine(combine(all, seen, PipelineStats::less), repeated, PipelineStats::plus);
+    }
+    epoch = last.epoch();
+    seen = all;
+    return combine(all, repeated, PipelineStats::less);
+  }
+
+  private static List<PipelineStats> combine(
+      List<PipelineStats> left, List<PipelineStats> right, BinaryOperator<PipelineStats> how) {
+    return right.isEmpty()
+        ? left
+        : IntStream.range(0, left.size())
+            .mapToObj(at -> how.apply(left.get(at), right.get(at)))
+            .toList();
+  }
+}
