@@ -38,7 +38,7 @@ public final class MeteredDisk implements Disk {
         movedBytes,
         pagedBytes,
         calls.stream().findFirst().map(call -> now - call.startNanos).orElse(0L),
-        calls.stream().mapToLong(call -> call.bytes).max().orElse(0));
+        calls.stream().mapToLong(call -> call.costBytes).max().orElse(0));
   }
 
   @Override
@@ -86,22 +86,31 @@ public final class MeteredDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
-    disk.delete(name); // A large file may take seconds, and nothing waits for that.
+    // Nothing waits for a deletion, but it holds a thread that other calls need.
+    try (var _ = begin(0, disk.knownSize(name))) {
+      disk.delete(name);
+    }
   }
 
   @Override
   public List<String> list(String folder) throws IOException {
-    return disk.list(folder);
+    try (var _ = begin(0)) {
+      return disk.list(folder);
+    }
   }
 
   @Override
   public long size(String name) throws IOException {
-    return disk.size(name);
+    try (var _ = begin(0)) {
+      return disk.size(name);
+    }
   }
 
   @Override
   public long freeBytes() throws IOException {
-    return disk.freeBytes();
+    try (var _ = begin(0)) {
+      return disk.freeBytes();
+    }
   }
 
   @Override
@@ -111,11 +120,18 @@ public final class MeteredDisk implements Disk {
 
   @Override
   public long revision(String name) throws IOException {
-    return disk.revision(name);
+    try (var _ = begin(0)) {
+      return disk.revision(name);
+    }
   }
 
-  private synchronized Call begin(long bytes) {
-    Call call = new Call(bytes);
+  private Call begin(long bytes) {
+    return begin(bytes, bytes);
+  }
+
+  /** The call may take as long as moving {@code costBytes} would. */
+  private synchronized Call begin(long bytes, long costBytes) {
+    Call call = new Call(bytes, costBytes);
     if (calls.isEmpty()) {
       busySinceNanos = call.startNanos;
     }
@@ -134,8 +150,10 @@ public final class MeteredDisk implements Disk {
   private final class Call implements AutoCloseable {
     final long startNanos = System.nanoTime();
     final long bytes;
+    final long costBytes;
 
-    Call(long bytes) {
+    Call(long bytes, long costBytes) {
+      this.costBytes = costBytes;
       this.bytes = bytes;
     }
 
