@@ -8,9 +8,11 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -241,8 +243,19 @@ public final class FileDisk implements Disk {
     } catch (NoSuchFileException absent) {
       return List.of();
     } catch (UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
+      throw notedOfListing(e.getCause());
+    } catch (IOException e) {
+      throw notedOfListing(e);
     }
+  }
+
+  /** A node that cannot list its files does not know what it has, and can serve none of them. */
+  private IOException notedOfListing(IOException failure) {
+    if (failure instanceof NotDirectoryException || failure instanceof AccessDeniedException) {
+      onLoss.accept(failure);
+      return failure;
+    }
+    return noted(failure);
   }
 
   /**

@@ -2,12 +2,15 @@ package org.accrete.storage.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,14 @@ class LostDiskTest {
   void soIsOneThatGivesAnIoError() throws Exception {
     Files.createSymbolicLink(folder.resolve(FILE), Path.of("/proc/self/mem"));
     assertEquals("lost refused", write());
+  }
+
+  @Test
+  void soIsOneThatCannotBeListed() throws Exception {
+    Files.createFile(folder.resolve("parity"));
+    List<IOException> losses = new ArrayList<>();
+    FileDisk disk = new FileDisk(folder, FileDisk.NO_LIMIT, losses::add);
+    assertEquals(List.of(assertThrows(IOException.class, () -> disk.list("parity"))), losses);
   }
 
   @Test
