@@ -8,6 +8,11 @@ groups:
         for: 30s
         annotations:
           summary: "{{ $labels.instance }} reaches no leader"
+      - alert: AccreteNoNodeAnswers
+        expr: max by (job) (up{job=~".*accrete.*"}) == 0
+        for: 30s
+        annotations:
+          summary: "No node gives its metrics: all are down, or have restarted without a quorum"
       - alert: AccreteNodeMissing
         expr: max by (job, node) (accrete_node_missing) > 0
         for: 1m

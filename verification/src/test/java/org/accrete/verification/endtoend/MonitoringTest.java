@@ -127,6 +127,26 @@ class MonitoringTest {
   }
 
   @Test
+  void aClusterThatGivesNoMetricsRaisesAnAlert() throws Exception {
+    assumeTrue(shell.script("command -v promtool").exitCode() == 0, "prometheus is not installed");
+    shell.write(
+        "test.yml",
+        """
+        rule_files: [%s]
+        tests:
+          - interval: 1m
+            input_series:
+              - {series: 'up{job="accrete", instance="a"}', values: 0 0 0 0}
+              - {series: 'up{job="accrete", instance="b"}', values: 1 1 0 0}
+            promql_expr_test:
+              - {eval_time: 1m, expr: count(ALERTS), exp_samples: []}
+              - {eval_time: 3m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 1}]}
+        """
+            .formatted(DEPLOY.resolve("alerts.yml")));
+    shell.script("promtool test rules test.yml").expect(0);
+  }
+
+  @Test
   void systemdIsToldToRestartANodeWhateverItsExitCode() throws IOException {
     List<String> unit = Files.readAllLines(DEPLOY.resolve("accrete.service"));
     assertTrue(unit.containsAll(List.of("Restart=always", "StartLimitIntervalSec=0")));
