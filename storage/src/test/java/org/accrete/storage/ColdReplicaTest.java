@@ -92,6 +92,27 @@ class ColdReplicaTest {
   }
 
   @Test
+  void aDiskThatRefusesOnlyItsSyncsIsReportedAsFull() {
+    cluster.node(2).disk.refusesSyncs = true;
+    markIrreplaceable(cluster.commit(3_000));
+    cluster.runFor(2);
+
+    assertEquals(Optional.of("the pool is full"), report(2).disk().refusal());
+    assertEquals(0, report(2).disk().freeBytes());
+  }
+
+  @Test
+  void aSickNodeKeepsItsThirdCopy() {
+    Part loaded = markIrreplaceable(cluster.commit(3_000));
+    cluster.runFor(2);
+    cluster.sick.add(cluster.node(2).id);
+    cluster.place(0, 1);
+    cluster.runFor(30);
+
+    assertEquals(List.of(0, 1, 2), cluster.holders(loaded));
+  }
+
+  @Test
   void aThirdCopyThatRotsIsReplaced() throws IOException {
     Part loaded = markIrreplaceable(cluster.commit(3_000));
     cluster.runFor(2);

@@ -25,6 +25,10 @@ final class FlakyDisk implements Disk {
   final Set<String> unsynced = new TreeSet<>();
   final Path root;
   boolean full;
+
+  /** As when the pool of a thin volume is full. */
+  boolean refusesSyncs;
+
   Consumer<String> afterSync = _ -> {};
 
   /** What it claims to have free, if not the truth. */
@@ -64,6 +68,9 @@ final class FlakyDisk implements Disk {
   @Override
   public void sync(String name) throws IOException {
     change();
+    if (refusesSyncs) {
+      throw new IOException("the pool is full");
+    }
     unsynced.remove(name);
     afterSync.accept(name);
   }

@@ -4,6 +4,7 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import org.accrete.core.env.Disk;
 import org.accrete.core.storage.DiskUsage;
@@ -50,6 +51,31 @@ public final class DiskMonitor {
       note(String.valueOf(e.getMessage()), Math.min(freeBefore, freeBytes()) > bytes.byteSize());
       throw e;
     }
+  }
+
+  /** A thin volume takes every write, and refuses only here. Safe for any thread. */
+  void sync(String name) throws IOException {
+    try {
+      disk.sync(name);
+    } catch (IOException e) {
+      throw noted(e);
+    }
+  }
+
+  /** Safe for any thread. */
+  void rename(String from, String to) throws IOException {
+    try {
+      disk.rename(from, to);
+    } catch (IOException e) {
+      throw noted(e);
+    }
+  }
+
+  private IOException noted(IOException failure) {
+    if (!(failure instanceof NoSuchFileException)) {
+      note(String.valueOf(failure.getMessage()), true);
+    }
+    return failure;
   }
 
   /** The disk has refused a spill. Safe for any thread. */

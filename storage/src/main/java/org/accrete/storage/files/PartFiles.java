@@ -113,7 +113,7 @@ public final class PartFiles {
   /** Makes an unnamed draft the part's draft. */
   public void adopt(String unnamed, Part part) throws IOException {
     deleteDraft(part);
-    disk.rename(unnamed, draft(part));
+    monitor.rename(unnamed, draft(part));
   }
 
   /** Writes to the part's draft. Writing at the start begins a new one. */
@@ -148,17 +148,17 @@ public final class PartFiles {
     // The files that these replace may be all that a power cut would leave of the part.
     boolean replaces = revision(part) != UNKNOWN_REVISION;
     if (replaces) {
-      disk.sync(draft(part));
+      monitor.sync(draft(part));
     }
     if (protection == Protection.FSYNC_AND_PARITY) {
       expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
       if (replaces) {
-        disk.sync(parityOf(draft(part)));
+        monitor.sync(parityOf(draft(part)));
       }
-      disk.rename(parityOf(draft(part)), parityOf(name(part)));
+      monitor.rename(parityOf(draft(part)), parityOf(name(part)));
       backgroundSync.syncLater(parityOf(name(part)));
     }
-    disk.rename(draft(part), name(part));
+    monitor.rename(draft(part), name(part));
     if (protection == Protection.NONE) {
       backgroundSync.syncLater(name(part));
     } else {
@@ -258,7 +258,7 @@ public final class PartFiles {
   }
 
   void sync(Part part) throws IOException {
-    disk.sync(name(part));
+    monitor.sync(name(part));
   }
 
   public void read(Part part, long position, MemorySegment into) throws IOException {

@@ -106,7 +106,9 @@ public final class ReplicaGc {
     confirmations.clear();
     Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
     for (Part part : local.olderThan(GRACE_SECONDS)) {
-      boolean spare = !view.isPlacedHere(part) && view.isCommitted(part);
+      // There may be no other host for the copy that a sick node has.
+      boolean kept = view.isSelfSick() && view.isIrreplaceable(part.table());
+      boolean spare = !kept && !view.isPlacedHere(part) && view.isCommitted(part);
       if (spare && confirmations.size() < MAX_PER_SWEEP) {
         confirmations.put(part, new HashSet<>());
         for (NodeId replica : guarantors(part)) {

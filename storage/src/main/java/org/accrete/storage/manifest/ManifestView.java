@@ -191,6 +191,11 @@ public final class ManifestView {
     return replicas.subList(0, count);
   }
 
+  /** Whether this node holds no partitions because it is slow or hung. */
+  public boolean isSelfSick() {
+    return manifest.sick().contains(self);
+  }
+
   public boolean spanEnoughHosts(Collection<NodeId> nodes) {
     return nodes.stream().filter(this::isUp).map(manifest.hosts()::get).distinct().count()
         >= manifest.copies();

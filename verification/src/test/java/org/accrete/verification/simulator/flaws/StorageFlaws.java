@@ -13,7 +13,7 @@ final class StorageFlaws {
           new Flaw(
               "PARTS_ARE_NOT_SYNCED",
               drill("BLACKOUT_AFTER_A_LOAD"),
-              edit("PartFiles", "disk.sync(name(part));", "")),
+              edit("PartFiles", "monitor.sync(name(part));", "")),
           new Flaw(
               "NOTHING_IS_WRITTEN_BACK",
               drill("BLACKOUT"),
