@@ -6,9 +6,11 @@
 
 **Cause.** Each alternative of a rule is evaluated for every row.
 
-**Fix.** An alternative that calculates also demands that the earlier ones do not hold. A negation is pushed down to the comparisons, so that
-`not (a and b)` is guarded in the same way. The guard is an `if`, since negated conjunctions would be multiplied out.
+**Fix.** Alternatives that have a division, a root or a logarithm become the test of one `if`, which is read from the left.
 
-**Cost.** The earlier tests are evaluated again for each such alternative.
+**A fix that failed.** At first each alternative that calculated repeated the negation of all earlier ones. A tester showed that twelve
+alternatives with lists were then refused, that fifty without ran out of heap, and that a negated conjunction lost its own guard.
+
+**Cost.** Such a test uses no index.
 
 **Test.** `test_a_filter_stops_where_python_does`.

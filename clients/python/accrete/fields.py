@@ -93,6 +93,8 @@ def find_field(
     types = [term.type for term in (*key, *values.values())]
     field = Field(identifier(name), writer.relation("field", types), key, key, values)
     writer.add(f"{field.atom()} :- {atom(stored, *terms)}{tests}.")
+    if any(columns.get(each) in key for each in _KEYS["halo"]):
+        return field
     return field._replace(key=[_group_or_itself(term, columns) for term in key])
 
 

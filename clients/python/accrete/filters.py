@@ -41,6 +41,9 @@ _ARITHMETIC: dict[type, tuple[str, Callable]] = {
 _CONNECTIVES = {ast.And: ", ", ast.BitAnd: ", ", ast.Or: "; ", ast.BitOr: "; "}
 _FUNCTIONS = ("abs", "sqrt", "exp", "log", "log10", "floor", "ceil")
 
+#: An `if` compares with each member of such a list, and counts the matches in a longer one.
+_SHORT_LIST = 16
+
 #: A 64-bit integer that is a multiple of this is also a float.
 _FLOAT_STEP = 2 ** (64 - 53)
 
@@ -76,7 +79,7 @@ class Filter:
         self._column = column
         self._params = dict(params)
         self._listed: dict[tuple[str, str], str] = {}
-        self._calculations = 0
+        self._in_order = False
         self._back_quoted: dict[str, str] = {}
         self._guards: list[str] = []
         self.failures: list[tuple[str, str]] = []
@@ -100,48 +103,38 @@ class Filter:
         self._back_quoted[name] = found[1]
         return f" {name} "
 
-    def _test(self, node: ast.expr, negated: bool = False) -> str:
-        """Negations are pushed down, so that `_join` sees every alternative."""
+    def _test(self, node: ast.expr) -> str:
+        if not self._in_order and _needs_order(node):
+            # A rule's alternatives each see every row. The test of an `if` stops as Python does.
+            self._in_order = True
+            test = self._test(node)
+            self._in_order = False
+            return f"if(({test}), 1, 0) = 1"
         if isinstance(node, (ast.BoolOp, ast.BinOp)) and type(node.op) in _CONNECTIVES:
             parts = node.values if isinstance(node, ast.BoolOp) else [node.left, node.right]
-            is_all = (_CONNECTIVES[type(node.op)] == ", ") != negated
-            tests = (self._test(part, negated) for part in parts)
-            return self._join(", " if is_all else "; ", tests)
+            return self._join(_CONNECTIVES[type(node.op)], map(self._test, parts))
         if isinstance(node, ast.UnaryOp) and isinstance(node.op, (ast.Not, ast.Invert)):
-            return self._test(node.operand, not negated)
+            return f"!({self._test(node.operand)})"
         if not isinstance(node, ast.Compare):
             raise _refusal(node, "is not a comparison, such as mass > 0")
         lefts = [node.left, *node.comparators]
-        links = map(self._comparison, lefts, node.ops, node.comparators)
-        if negated:
-            return self._join("; ", (f"!({link})" for link in links))
-        return self._join(", ", links)
+        return self._join(", ", map(self._comparison, lefts, node.ops, node.comparators))
 
     def _join(self, connective: str, lazy_parts: Iterable[str]) -> str:
         """While a part is written, `_guards` holds for the rows that earlier parts leave open."""
-        outer, parts, calculations = self._guards, [], self._calculations
+        outer, parts = self._guards, []
         for part in lazy_parts:
-            # An alternative must not fail for a row that an earlier one has let pass.
-            is_guarded = connective != ", " and self._calculations > calculations
-            earlier = self._guards[len(outer) :] if is_guarded else []
-            parts.append(", ".join([*earlier, part]))
-            self._guards = [*self._guards, part if connective == ", " else self._negated(part)]
-            calculations = self._calculations
+            parts.append(part)
+            negated = f"if(({part}), 1, 0) = 0" if self._in_order else f"!({part})"
+            self._guards = [*self._guards, part if connective == ", " else negated]
         self._guards = outer
         return f"({connective.join(parts)})"
-
-    def _negated(self, test: str) -> str:
-        """An `if` keeps the rule from being multiplied out, but cannot look in a list."""
-        if any(f"{relation}(" in test for relation in self._listed.values()):
-            return f"!({test})"
-        return f"if(({test}), 1, 0) = 0"
 
     def _comparison(self, left: ast.expr, test: ast.cmpop, right: ast.expr) -> str:
         whole = ast.Compare(left, [test], [right])
         one = self._operand(left)
         if isinstance(test, (ast.In, ast.NotIn)):
-            listed = self._relation_of(right, one.type)
-            return f"{'!' * isinstance(test, ast.NotIn)}{listed}({self._as(one, one.type)})"
+            return "!" * isinstance(test, ast.NotIn) + self._membership(one, right)
         if type(test) not in _COMPARISONS:
             raise _refusal(whole, "is not a comparison that a filter has. Write == or !=")
         other = self._operand(right)
@@ -167,6 +160,16 @@ class Filter:
             return operand.text, "0.0"
         remainder = f"{operand.text} % {_FLOAT_STEP}"
         return f"to_float({operand.text} - {remainder})", f"to_float({remainder})"
+
+    def _membership(self, operand: _Operand, among: ast.expr) -> str:
+        kind, value = operand.type, self._as(operand, operand.type)
+        if not self._in_order:
+            return f"{self._relation_of(among, kind)}({value})"
+        members = self._list(among)
+        if isinstance(members, list) and 0 < len(members) <= _SHORT_LIST:
+            constants = (self._writer.constant(each, kind) for each in members)
+            return f"({'; '.join(f'{value} = {each}' for each in constants)})"
+        return f"((count : {{ {self._relation_of(among, kind)}({value}) }}) > 0)"
 
     def _relation_of(self, node: ast.expr, kind: str) -> str:
         key = ast.dump(node), kind
@@ -214,7 +217,6 @@ class Filter:
         if name in ("floor", "ceil") and argument.type in ("number", "unsigned"):
             return argument
         kind = _common_type(node, argument, _Constant(0 if name == "abs" else 0.0))
-        self._calculations += 1
         return Term(f"{name}({self._as(argument, kind)})", kind)
 
     def _arithmetic(self, node: ast.expr, left: _Operand, sign: type, right: _Operand) -> _Operand:
@@ -243,7 +245,6 @@ class Filter:
                     self._fail_if(node, f"to_float({each.text}) - {bulk} != {rest}")
             if sign is ast.Pow and "float" not in (left.type, right.type):
                 self._fail_if(node, f"abs({text}) > {2**53}")
-        self._calculations += 1
         return Term(text, kind)
 
     def _fail_if(self, node: ast.expr, rounded: str) -> None:
@@ -258,6 +259,21 @@ class Filter:
         if isinstance(operand, _Constant):
             return self._writer.constant(operand.value, kind)
         return operand.text if operand.type == kind else f"to_{kind}({operand.text})"
+
+
+def _needs_order(test: ast.expr) -> bool:
+    """Whether it has alternatives, and arithmetic that one of them may be there to guard."""
+    return isinstance(getattr(test, "op", None), (ast.Or, ast.BitOr, ast.Not, ast.Invert)) and any(
+        map(_may_fail, ast.walk(test))
+    )
+
+
+def _may_fail(node: ast.AST) -> bool:
+    if isinstance(node, ast.BinOp) and isinstance(node.op, (ast.Div, ast.FloorDiv, ast.Mod)):
+        return not isinstance(node.right, ast.Constant)
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Pow):
+        return not isinstance(getattr(node.right, "value", None), int)
+    return isinstance(node, ast.Call) and ast.unparse(node.func) in ("sqrt", "log", "log10")
 
 
 def _members(values: object) -> object:

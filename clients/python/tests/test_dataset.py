@@ -200,18 +200,28 @@ def test_a_list_may_be_used_twice(daily, spell, other):
         "not (snapshot != 0 and id // snapshot > 20)",
         "not (snapshot == 0 or id // snapshot > 20)",
         "not 0 < snapshot < id // snapshot",
+        "(id in [0, 7, 8] and mass != 0 and id / mass > 1) or abs(mass) > 2",
+        f"id in {list(range(0, 200, 7))} or id not in {list(range(20))} and 1 / mass > 1",
+        " or ".join(f"(id in [{n}, {n + 1}] and mass * 2 > {n % 3})" for n in range(0, 60, 2)),
+        " or ".join(f"(id in [{n}, {n + 1}] and 2 / (mass + 1) > 1)" for n in range(0, 60, 2)),
+        " or ".join(f"abs(mass - {n}) < 0.1" for n in range(60)),
+        " or ".join(f"sqrt((mass - {n}) ** 2) < 0.1" for n in range(60)),
         " or ".join(f"({n} < id + 1 < {n + 3} and 0 < mass * 2 < 5)" for n in range(0, 60, 5)),
     ],
 )
 def test_a_filter_stops_where_python_does(daily, where):
-    expected = [row[0] for row in THINGS if eval(where, dict(zip(COLUMNS, row)))]
+    expected = [
+        row[0] for row in THINGS if eval(where, {"sqrt": math.sqrt}, dict(zip(COLUMNS, row)))
+    ]
     assert sorted(daily.rows("thing", where=where)["id"]) == expected
 
 
 def test_a_central_whose_host_is_minus_one_has_its_groups_field(cluster):
     haloes = {"id": [1, 2, 3], "host": [-1, 1, -1]}
-    cluster.load("centrals", {"halo": haloes, "M200": {"host": [1], "value": [9.0]}})
+    fields = {"M200": {"host": [1], "value": [9.0]}, "spin": {**haloes, "value": [0.5] * 3}}
+    cluster.load("centrals", {"halo": haloes, **fields})
     box = cluster.dataset("centrals")
+    assert sorted(box.rows("halo", where="spin > 0")["id"]) == [1, 2, 3]
     assert sorted(box.rows("halo", where="M200 > 1")["id"]) == [1, 2]
     found = box.rows("halo", ["id", "M200"], fill={"M200": 0.0}, order_by="id")
     assert found["M200"].tolist() == [9.0, 9.0, 0.0]
