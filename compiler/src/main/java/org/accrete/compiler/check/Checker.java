@@ -60,7 +60,7 @@ public final class Checker {
                 argument.span().quoted() + " is not a constant",
                 "give the value itself; symbols go in double quotes");
       }
-      values.add(ConstantTyping.value(constant, relation.types().get(values.size())));
+      values.add(ConstantTyping.datum(constant, relation.types().get(values.size())));
     }
     return new Fact(relation.name(), List.copyOf(values));
   }
@@ -134,7 +134,7 @@ public final class Checker {
             checked.disabledPasses(),
             Warnings.of(statements, clauses, checked, singleRow, declarations, sourceMap));
     return statements.stream().anyMatch(Statement.Only.class::isInstance)
-        ? UnneededInputs.remove(whole)
+        ? UnneededInputs.remove(whole, statements.contains(UnneededInputs.KEEP_CHECKS))
         : whole;
   }
 

@@ -1,5 +1,6 @@
 package org.accrete.compiler.check;
 
+import java.math.BigDecimal;
 import java.util.Set;
 import org.accrete.compiler.program.Term;
 import org.accrete.compiler.syntax.Argument;
@@ -42,6 +43,24 @@ final class ConstantTyping {
       throw span.error(
           span.quoted() + " is out of range for " + TypeVariable.describe(type), range(type));
     }
+  }
+
+  /** A value in a row that comes with a query. A whole number of up to 64 bits may be an id. */
+  static Term.Value datum(Argument.Constant constant, Type type) {
+    Term.Value value = value(constant, type);
+    if (type == Type.FLOAT && constant.text().matches("-?\\d+")) {
+      BigDecimal whole = new BigDecimal(constant.text());
+      if (whole.toBigInteger().bitLength() <= Long.SIZE
+          && whole.compareTo(new BigDecimal(whole.doubleValue())) != 0
+          && whole.compareTo(BigDecimal.valueOf(whole.doubleValue())) != 0) {
+        throw constant
+            .span()
+            .error(
+                constant.span().quoted() + " has too many digits for a float",
+                "declare ids as number, or add .0 if it may be rounded");
+      }
+    }
+    return value;
   }
 
   /** Of a quantile. */

@@ -13,6 +13,8 @@ import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
+import org.accrete.compiler.syntax.Statement;
+import org.accrete.core.rows.IoDirective;
 
 /**
  * For a program with {@code .only}, takes away the inputs that the chosen relations do not depend
@@ -22,6 +24,11 @@ import org.accrete.compiler.program.Stratum;
  * assertion still checks the data that is read, and fails only where the whole program would.
  */
 final class UnneededInputs {
+  /**
+   * The shell's {@code .only} is not the user's choice, so there a stored input is still checked.
+   */
+  static final Statement KEEP_CHECKS = new Statement.Pragma("check", "stored-inputs");
+
   /** The relations that may lack rows. */
   private final Set<String> incomplete = new HashSet<>();
 
@@ -32,7 +39,7 @@ final class UnneededInputs {
   private final Set<String> withFacts;
   private final Set<String> improving;
 
-  private UnneededInputs(Program program) {
+  private UnneededInputs(Program program, boolean keepsStored) {
     withFacts = program.facts().stream().map(Fact::relation).collect(Collectors.toSet());
     improving =
         program.relations().stream()
@@ -41,14 +48,20 @@ final class UnneededInputs {
             .collect(Collectors.toSet());
     Set<String> needed = needed(program);
     program.inputs().stream()
+        .filter(
+            input -> !keepsStored || input.inputs().stream().noneMatch(UnneededInputs::isStored))
         .map(Relation::name)
         .filter(input -> !needed.contains(input))
         .forEach(incomplete::add);
     program.strata().forEach(this::chooseRules);
   }
 
-  static Program remove(Program program) {
-    UnneededInputs unneeded = new UnneededInputs(program);
+  private static boolean isStored(IoDirective input) {
+    return input.namesDataset() || input.parameters().containsKey("snapshots_of");
+  }
+
+  static Program remove(Program program, boolean keepsStored) {
+    UnneededInputs unneeded = new UnneededInputs(program, keepsStored);
     List<Relation> relations = program.relations().stream().map(unneeded::reduced).toList();
     List<Rule> rules = new ArrayList<>();
     for (Rule rule : program.rules()) {

@@ -195,6 +195,22 @@ class DailyLoopTest {
   }
 
   @Test
+  void theShellKeepsTheChecksOfRelationsThatAQuestionDoesNotRead() throws Exception {
+    shell.write("checked/a.facts", "1\n9\n");
+    shell.write("checked/b.facts", "1\n");
+    shell.json("load checked -F checked -e \".decl a(x: number) .decl b(x: number) .input a, b\"");
+    String script = ".error \"{x} is not in b\" :- a(x), !b(x).\n?- a(x).\n";
+    assertTrue(shell.run("shell --dataset checked", script).toString().contains("9 is not in b"));
+  }
+
+  @Test
+  void aFactIsNotRoundedIntoAFloat() throws Exception {
+    String query = "query -D - -e \".decl r(x: float) .output r\" --fact \"r(%d)\"";
+    shell.run(query.formatted(1L << 53)).expect(0);
+    shell.run(query.formatted((1L << 53) + 1)).expect(2, "too many digits");
+  }
+
+  @Test
   void theShellSaysWhatItCannotForget() throws Exception {
     String script = ".decl a(x: number)\n.decl b(x: number)\na(1). b(2).\n\\forget a\n";
     shell.run("shell", script).expect(2, "a still has rules or facts");

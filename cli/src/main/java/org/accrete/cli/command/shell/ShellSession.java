@@ -47,6 +47,7 @@ final class ShellSession {
   static final Map<String, String> COMMANDS = commands();
 
   private static final String FILE = "<input>";
+  private static final String KEEP_CHECKS = "\n.pragma \"check\" \"stored-inputs\"\n";
   private static final String ANSWER = Statement.Query.relation(1);
 
   private final Client client;
@@ -291,7 +292,7 @@ final class ShellSession {
    * Errors cite the new entry's lines from 1, and the earlier ones as {@code \program} lists them.
    */
   private ProgramFile program(String entry, List<String> only) {
-    String text = String.join("\n", entries) + "\n" + SourceText.lineMarker(FILE, 1) + entry;
+    String text = String.join("\n", entries) + KEEP_CHECKS + SourceText.lineMarker(FILE, 1) + entry;
     return new ProgramFile(new ProgramText("<session>", text))
         .with(new LinkOptions(Map.of(), only, Set.of(), datasets, Map.of()), this::stored);
   }
