@@ -175,6 +175,6 @@ class ClusterCreationTest {
   }
 
   private static String marker(long cluster) {
-    return "format-6.cluster-" + HistoryPosition.format(cluster);
+    return "format-7.cluster-" + HistoryPosition.format(cluster);
   }
 }
