@@ -155,6 +155,65 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [a snapshot's age ignored GADGET-4's `Hubble`](bugs/age-ignores-hubble.md) | fixed |
+| [answers vanished within their week](bugs/answers-vanish-early.md) | open |
+| [two races refused a sound backup for good](bugs/backup-refused-in-a-race.md) | fixed |
+| [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | open |
+| [a coordinator answered for its former name](bugs/coordinator-answers-for-another-name.md) | fixed |
+| [a damaged coordinator elected itself](bugs/damaged-coordinator-leads-alone.md) | fixed |
+| [a restore accepted a damaged manifest](bugs/damaged-manifest.md) | fixed |
+| [a dead node that was drained stayed missing](bugs/dead-node-is-never-retired.md) | fixed |
+| [after a move, a drain by name returned at once](bugs/drain-by-name.md) | fixed |
+| [`recover --dry-run` changed the folder](bugs/dry-run-changes-the-folder.md) | fixed |
+| [`--format csv` removed the header of a CSV](bugs/format-csv-removes-the-header.md) | fixed |
+| [a full thin volume failed every query](bugs/full-thin-volume.md) | fixed |
+| [refused loads and backups, and tags, held what they did not need](bugs/held-resources.md) | fixed |
+| [a disk that hung in deletions was never noticed](bugs/hung-deletions.md) | fixed |
+| [an `if` evaluated the aggregates and ranges that it did not choose](bugs/if-evaluated-both-values.md) | fixed |
+| [an `if` kept the symbols that it did not choose](bugs/if-kept-unchosen-symbols.md) | fixed |
+| [the last setting of a parameter silently won](bugs/last-parameter-setting-won.md) | fixed |
+| [an input that was loaded after a save made nothing stale](bugs/late-input-leaves-a-result-current.md) | fixed |
+| [a program in Latin-1 changed its symbols](bugs/latin-1-program.md) | fixed |
+| [tests of the log failed when their leader stepped down](bugs/log-tests-assume-their-leader.md) | fixed |
+| [one bad bit in a lone coordinator's log lost data from before it](bugs/lone-log-has-one-copy.md) | fixed |
+| [a long load's first fault cost minutes](bugs/long-load-without-checkpoints.md) | fixed |
+| [a cluster that gave no metrics raised no alert](bugs/no-alert-without-metrics.md) | fixed |
+| [saves of releases without recipes went stale in silence](bugs/old-saves-stale-in-silence.md) | fixed |
+| [`per` without a limit overrode `order by`](bugs/per-overrode-the-order.md) | fixed |
+| [a comparison with `pi` held for every row](bugs/pi-became-a-variable.md) | fixed |
+| [`run_1.halo` read another data set than `run_1`](bugs/prefix-names-another-data-set.md) | fixed |
+| [a refresh's query named a version that never existed](bugs/provenance-with-a-pending-version.md) | fixed |
+| [replacing a sick coordinator gave one rack the majority](bugs/rack-gets-the-majority.md) | fixed |
+| [`recover` on two machines left folders that no credentials admitted](bugs/recover-on-two-machines.md) | fixed |
+| [`recover` took a log that it knew to be stale](bugs/recover-takes-a-stale-log.md) | fixed |
+| [a refresh reported failure after one of its outputs was dropped](bugs/refresh-after-a-dropped-output.md) | fixed |
+| [a refresh read stored relations as they were at the save](bugs/refresh-keeps-old-links.md) | fixed |
+| [a refresh ran out of heap where a fresh run did not](bugs/refresh-needs-more-heap-than-a-fresh-run.md) | fixed |
+| [a refresh said that nothing needed refreshing, and left a relation stale](bugs/refresh-passes-over-a-stale-relation.md) | fixed |
+| [a refresh mixed new rows with a stale input, and reported success](bugs/refresh-reads-a-stale-input.md) | fixed |
+| [a refresh ran a reader before its input](bugs/refresh-runs-a-reader-first.md) | fixed |
+| [a refresh of a program with `.printsize` reported failure after saving](bugs/refresh-with-printsize.md) | fixed |
+| [repeated refreshes exhausted the coordinators' heaps](bugs/refreshes-exhaust-the-coordinators.md) | fixed |
+| [an append could leave a relation with only some snapshots](bugs/relation-of-some-snapshots.md) | fixed |
+| [adding nodes failed a running backup](bugs/repartitioning-fails-backup.md) | fixed |
+| [what a crash repeated was counted against the query](bugs/repeats-count-against-a-query.md) | fixed |
+| [a restore forgot appends, and a refresh then deleted their rows](bugs/restore-forgets-appends.md) | fixed |
+| [the backup of a tag carried changes that came after the tag](bugs/restored-tag-is-stale.md) | fixed |
+| [an append can take another run with equal parameters](bugs/run-with-equal-parameters.md) | open |
+| [a mistaken `recover` could not be put right](bugs/second-recover-takes-the-first.md) | fixed |
+| [after an upgrade, an append deleted a relation's earlier rows](bugs/shared-first-table.md) | fixed |
+| [the shell skipped checks](bugs/shell-skips-checks.md) | fixed |
+| [a sick node deleted the third copy](bugs/sick-node-deletes-its-copies.md) | fixed |
+| [dropping a snapshot deleted rows of the user's own relations](bugs/snapshot-drop-deletes-own-rows.md) | fixed |
+| [two histories of one cluster could both serve clients](bugs/two-histories.md) | open |
+| [a folder that could not be listed stalled the cluster](bugs/unlistable-folder.md) | fixed |
+| [the library took a snapshot that was not loaded for an empty one](bugs/unloaded-snapshot-taken-for-empty.md) | fixed |
+| [a leader that could not read the fence acknowledged changes](bugs/unreadable-fence.md) | fixed |
+| [unrelated counts decided whether a rule failed](bugs/unrelated-counts-decided-a-failure.md) | fixed |
+| [an upgrade made a complete answer unfetchable](bugs/upgrade-makes-an-answer-unfetchable.md) | fixed |
+| [`why` derived a row that the answer lacked](bugs/why-after-a-dropped-input.md) | fixed |
+| [`why` failed on the overflow of a superseded value](bugs/why-failed-on-a-superseded-value.md) | fixed |
+| [`why` refused nested witnesses and infinities](bugs/why-refused-valid-questions.md) | fixed |
 | [a guarded `if` made the optimiser drop tests](bugs/bounds-of-a-conditional.md) | fixed |
 | [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | fixed |
 | [a commented header in another order was ignored if one name differed](bugs/commented-header-swaps-columns.md) | fixed |
