@@ -8,4 +8,7 @@ different orders too.
 **Fix.** Every comment with a word for each column is checked, if it has two declared names, or one and the rows' delimiter. One name between blanks is too little, since `# mass
 function` is a usual remark.
 
+A tester found that this refused remarks such as `# halo mass catalogue`. A comment with a number or a phrase is now no header. One that lacks the rows' delimiter must have two names out of place, or
+only declared names and their short forms (`DoubtfulTextTest.aRemarkMayMentionTheColumns`).
+
 **Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`.

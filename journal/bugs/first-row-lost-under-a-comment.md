@@ -8,5 +8,8 @@ So did a first row that began with `#`.
 **Fix.** Booleans and missing values count too, and a comment that lists the wanted names with the rows' delimiter needs no such evidence. The rows begin just after that comment.
 The random tables then showed that a row which holds a wanted name, as a band's `g` does, became the header for some choices of columns. That is refused as ambiguous.
 
+The first fix refused `headers="skip"` for numbers under any comment, so a tester found that no option could read a Matrix Market file. A stated `comment` now settles it, except under a
+`#` line with a name for each field (`DoubtfulTextTest.aStatedMarkHasTheLineAfterTheCommentsSkipped`).
+
 **Test.** `RandomTablesTest`, and in `DoubtfulTextTest` `aFirstRowNeedsNoDigits`, `noChoiceOfColumnsMakesAHeaderOfARow`, `aRowWithAMarkIsNotLostUnderACommentedHeader` and
 `skippingACommentedHeaderSkipsNoRow`.

@@ -116,6 +116,26 @@ class DoubtfulTextTest {
   }
 
   @Test
+  void aRemarkMayMentionTheColumns() throws IOException {
+    assertRows("1|2|3", text("# halo mass catalogue\n1\t2\t3\n", "halo snapshot mass"));
+    assertRows("1|2|3|4", text("1\t2\t3\t4\n# snapshot 12, host 5\n", "id snapshot mass host"));
+    assertRows("1|2", text("# mass, in solar masses\n1,2\n", "id mass", "delimiter=,"));
+    text("# id halo snap\n1\t9\t3\n", "id snapshot halo").fails("another order");
+  }
+
+  @Test
+  void aStatedMarkHasTheLineAfterTheCommentsSkipped() throws IOException {
+    assertRows(
+        "1|2|5",
+        text(
+            "%%MatrixMarket matrix\n% a b w\n3 3 1\n1 2 5\n",
+            "a b w", "headers=skip", "comment=%", "delimiter= "));
+    String[] options = {CSV, "headers=skip", "comment=#", "columns=0:1"};
+    assertRows("5|6", text("# made by x, today\n0,1\n5,6\n", "a b", options));
+    text("# x,y\n0,1\n5,6\n", "a b", options).fails("header or a row");
+  }
+
+  @Test
   void soIsThatOfAFileThatWasJoinedOn() throws IOException {
     text("# a,b\n1,2\n# b,a\n4,3\n", "a b", CSV).fails(":3:", "another order");
     text("# a b\n1\t2\n# b a\n4\t3\n", "a b").fails(":3:", "another order");

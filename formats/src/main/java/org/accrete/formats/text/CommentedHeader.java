@@ -24,4 +24,9 @@ record CommentedHeader(List<String> names, boolean isDelimited) {
             .toList(),
         rowsHaveBlanks || hasDelimiter);
   }
+
+  /** False if it has a number or a phrase, as a remark may. */
+  boolean hasOnlyNames() {
+    return names.stream().noneMatch(name -> name.contains(" ") || HeaderChecks.isNumeric(name));
+  }
 }

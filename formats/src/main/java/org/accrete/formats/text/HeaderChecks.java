@@ -70,8 +70,8 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
   }
 
   /**
-   * A comment with a word for each column is a header, as numpy writes one, if it has two of the
-   * declared names. One is enough where the rows' delimiter shows that it is no sentence.
+   * A comment with a name for each column may be a header, as numpy writes one. The less its
+   * delimiter sets it apart from a sentence, the more it must resemble the declaration.
    */
   void checkComment(String comment) {
     CommentedHeader header = CommentedHeader.of(comment, dialect);
@@ -82,10 +82,28 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
             : Arrays.stream(PUNCTUATION.split(bareNames(comment)))
                 .filter(word -> !word.isEmpty())
                 .toList();
-    long known = plain(words).stream().filter(declared()::contains).count();
-    if (words.size() == declared().size() && known >= (isList ? 1 : 2)) {
+    if (words.size() != declared().size() || !new CommentedHeader(words, isList).hasOnlyNames()) {
+      return;
+    }
+    List<String> found = plain(words);
+    long known = found.stream().filter(declared()::contains).count();
+    if (isList ? known >= 1 : (known >= 2 && (header.isDelimited() || rearrangesDeclared(found)))) {
       checkOrder(words);
     }
+  }
+
+  /**
+   * Whether two declared names are out of place, or all the words are such names, or short forms.
+   */
+  private boolean rearrangesDeclared(List<String> words) {
+    List<String> names = declared();
+    return words.stream()
+                .filter(word -> names.contains(word) && names.indexOf(word) != words.indexOf(word))
+                .count()
+            >= 2
+        || words.stream()
+            .allMatch(word ->
+                names.stream().anyMatch(name -> name.startsWith(word) || word.startsWith(name)));
   }
 
   private static String withoutAnnotations(String names) {

@@ -34,7 +34,7 @@ final class HeaderSearch {
   /** The comments so far that have all the wanted names, and where each ends. */
   private final SequencedMap<CommentedHeader, Long> commented = new LinkedHashMap<>();
 
-  /** How many names the comments so far have, or 0 for one that lacks the rows' delimiter. */
+  /** How many names the comments so far have, or 0 for one that is no list of names. */
   private final Set<Integer> commentWidths = new HashSet<>();
 
   private int next;
@@ -85,7 +85,7 @@ final class HeaderSearch {
       return false;
     } else if (isByPosition()) {
       return checks.mustSkip()
-          ? checks.holdsValues(line) && listsOfNames(line).findAny().isPresent()
+          ? hasNumpysMark() && checks.holdsValues(line) && listsOfNames(line).findAny().isPresent()
           : checks.holdsValues(line) || line.stream().anyMatch(HeaderChecks::isNumeric);
     }
     return line.stream().anyMatch(HeaderChecks::isValue)
@@ -102,6 +102,10 @@ final class HeaderSearch {
                 || (each.isDelimited()
                     && !rowsHaveBlanks
                     && each.names().stream().noneMatch(name -> name.contains(" "))));
+  }
+
+  private boolean hasNumpysMark() {
+    return checks.dialect().comment().equals("#");
   }
 
   private boolean isByPosition() {
@@ -147,6 +151,13 @@ final class HeaderSearch {
   /** A row under a commented header may happen to hold a wanted name, as a band's "g" does. */
   private boolean mayBeRowUnderComment(List<String> line) {
     if (checks.mustSkip()) {
+      // A directive that names the mark means the line after the comments, unless numpy wrote one.
+      if (!checks.dialect().commentIsAssumed()) {
+        return hasNumpysMark()
+            && line.size() > 1
+            && commentWidths.contains(line.size())
+            && checks.holdsValues(line);
+      }
       return commentWidths.contains(line.size())
           ? checks.mayBeRow(line, false)
           : !commentWidths.isEmpty() && checks.holdsValues(line);
@@ -164,7 +175,12 @@ final class HeaderSearch {
       throw new BadFieldException(
           0,
           "this may be the header or a row, since a comment above it may be the header",
-          "If it is the header, remove the comment. If it is a row, say " + BY_POSITION);
+          "If it is the header, "
+              + ((checks.mustSkip() && checks.dialect().commentIsAssumed())
+                  ? "say comment=\"#\", or "
+                  : "")
+              + "remove the comment. If it is a row, say "
+              + BY_POSITION);
     }
     checks.checkHeader(names, isFirstLine);
     lines.position = next;
@@ -180,7 +196,9 @@ final class HeaderSearch {
         CommentedHeader header = CommentedHeader.of(comment, checks.dialect());
         if (!comment.isBlank()) {
           commentWidths.add(
-              header.isDelimited() || header.names().size() == 1 ? header.names().size() : 0);
+              ((header.isDelimited() || header.names().size() == 1) && header.hasOnlyNames())
+                  ? header.names().size()
+                  : 0);
         }
         if (hasWantedNames(header.names())) {
           commented.put(header, lines.offset() + next - lines.position);
