@@ -22,4 +22,4 @@ A client's position is that of the node that answered it, which can be a few mil
 **Cost.** A one-host cluster of release 0.1 that is run with `accrete node` needs the file once. A deliberate restore of everything needs `recover`, or each user's consent. Clients rewrite one small file when the position advances.
 
 **Tests.** In `WrongStartTest`, `aLoneHostOfAnEarlyClusterServesOnlyOnceItIsSaidNeverToHaveGrown` and `aMachineThatIsRestoredWholeRefusesAClientThatHasSeenMore`, whose last step asks the same for a new client and is expected to fail.
-In `MoveTest`, `aMoveStopsThePredecessorAndItsOldCopiesServeNobody` and `credentialsThatMayBeACopyMoveOnlyOnTheOperatorsWord`.
+In `MoveTest`, `aMoveStopsThePredecessorAndItsOldCopiesServeNobody` and `credentialsThatMayBeACopyMoveOnlyOnTheOperatorsWord`, and `MovesTest.anImageThatIsMountedBesideItsOriginalTakesNoMove`.

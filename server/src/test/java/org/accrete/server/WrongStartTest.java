@@ -223,10 +223,7 @@ class WrongStartTest {
       assertEquals(503, reply.status(), InProcessCluster.text(reply));
       awaitRefusal(nodes, 1, "cannot use its credentials");
 
-      for (String file : List.of("origin", "secret")) {
-        Files.createDirectories(mountPoint);
-        Files.move(root.resolve("volume").resolve(file), mountPoint.resolve(file));
-      }
+      Files.move(root.resolve("volume"), mountPoint);
       load(nodes, "later");
       assertEquals(List.of("early", "later"), datasets(nodes));
     }

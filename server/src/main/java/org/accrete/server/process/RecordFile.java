@@ -55,12 +55,14 @@ final class RecordFile {
 
   /** Returns once the position is durable. For one thread at a time. */
   void write(HistoryPosition position) throws IOException {
-    if (position.equals(written)) {
+    if (position.equals(written) && Files.exists(pathOf(written))) {
       return;
     }
     Path record = pathOf(position);
     if (written.hasCluster() && Files.exists(pathOf(written))) {
       Files.move(pathOf(written), record, StandardCopyOption.ATOMIC_MOVE);
+    } else if (written.hasCluster() && Files.notExists(folder.resolveSibling("."))) {
+      throw new IOException("the credentials' folder has gone");
     } else {
       create(record);
     }

@@ -73,6 +73,19 @@ class MovesTest {
     assertEquals(1, moves.add(Map.of("a:1", "c:1")).number());
   }
 
+  /** An image of a disk has the inodes that its {@code origin} records, as this copy is made to. */
+  @Test
+  void anImageThatIsMountedBesideItsOriginalTakesNoMove() throws IOException {
+    copy("keys", "image");
+    Path origin = root.resolve("image/origin");
+    String place = Files.readAllLines(origin).getLast();
+    Files.delete(origin);
+    credentials("image").claimOriginal();
+    Files.write(origin, List.of(Files.readAllLines(origin).getFirst(), place));
+    assertRefused("a copy", () -> new Moves(credentials("image")).add(Map.of("a:1", "c:1")));
+    assertEquals(1, moves.add(Map.of("a:1", "c:1")).number());
+  }
+
   @Test
   void aLeaderSeesAMoveBeforeItAcknowledgesAChange() throws IOException {
     AtomicBoolean stopped = new AtomicBoolean();
