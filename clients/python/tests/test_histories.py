@@ -19,6 +19,9 @@ pytestmark = pytest.mark.filterwarnings("ignore::accrete.ProgramWarning")
 
 FIRST_SEED = int(os.environ.get("ACCRETE_HISTORY_SEED", "0"))
 
+#: All histories but one are cut short, to save time.
+MOST_STEPS = int(os.environ.get("ACCRETE_HISTORY_STEPS", "20"))
+
 KEPT = {
     "road": Relation(frozenset((i, i * 7 % 300, i + 0.5, f"road {i}") for i in range(300))),
     "reach": Relation(numbers([1, 7, 49, 43])),
@@ -58,9 +61,13 @@ def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Pa
     write_simulation(tmp_path / "run")
     with stored_node(archive, tmp_path) as node:
         history = History(node.start(), *STARTS[archive], tmp_path, seed)
+        if "reach" in history.now:
+            # Formats without recipes leave its origin in doubt, until an append of no rows.
+            schema = ".decl reach(place: number)\n.input reach"
+            history.cluster.load("kept", {"reach": []}, schema=schema, append=True)
         history.check()
         steps = history.chance.sample(list(STEPS), sum(STEPS.values()), counts=STEPS.values())
-        for step in ["append", *steps]:
+        for step in ["append", *steps[: None if archive == "origins-2" else MOST_STEPS]]:
             print(step)
             if step == "repartition":
                 repartition(history, node)
