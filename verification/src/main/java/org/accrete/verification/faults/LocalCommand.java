@@ -65,6 +65,9 @@ final class LocalCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Encrypt all traffic.")
   private boolean tls;
 
+  /** What a leader logs when it fails one item for an exception. */
+  static final String DEFECT = "internal error: ";
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (hostsPerRack == 0) {
@@ -103,7 +106,9 @@ final class LocalCommand implements Callable<Integer> {
     }
     int exitCode = CheckCommand.check(options.record, faultList);
     System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
-    return exitCode;
+    long defects = count(logs, DEFECT);
+    System.out.println("defects that a leader survived: " + defects);
+    return defects > 0 ? Math.max(1, exitCode) : exitCode;
   }
 
   private static long count(Path logs, String words) throws IOException {

@@ -73,7 +73,8 @@ class FaultRunTest {
     List<String> lines = new ArrayList<>();
     for (Path log : Folders.tree(logs).stream().filter(Files::isRegularFile).toList()) {
       Files.readAllLines(log, ISO_8859_1).stream()
-          .dropWhile(line -> !line.contains("SEVERE") && !line.contains("A fatal error"))
+          .dropWhile(line ->
+              Stream.of("SEVERE", "A fatal error", LocalCommand.DEFECT).noneMatch(line::contains))
           .limit(LOG_LINES_SHOWN)
           .forEach(lines::add);
     }
