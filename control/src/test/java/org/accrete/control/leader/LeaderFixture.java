@@ -92,6 +92,9 @@ final class LeaderFixture implements Consensus {
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
 
+  /** The partitions that have parts of those tables. */
+  Set<Integer> partial = Set.of(0, 1, 2, 3);
+
   /** The partitions whose new backups never get their checkpoints. */
   final Set<Integer> uncheckpointed = new TreeSet<>();
 
@@ -545,8 +548,7 @@ final class LeaderFixture implements Consensus {
 
   private void report() {
     long reportVersion = state().epoch().reportVersion();
-    Set<Integer> partial =
-        lacking.isEmpty() && unavailable.isEmpty() ? Set.of() : Set.of(0, 1, 2, 3);
+    Set<Integer> partial = lacking.isEmpty() && unavailable.isEmpty() ? Set.of() : this.partial;
     Set<Long> all = new TreeSet<>(lacking);
     all.addAll(unavailable);
     for (NodeId node : up.keySet()) {

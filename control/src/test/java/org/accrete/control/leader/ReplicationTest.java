@@ -23,6 +23,7 @@ import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,19 @@ class ReplicationTest extends QueryScenario {
 
     assertEquals(4, status().copies().wanted());
     cluster.state().view().placement().forEach(each -> assertEquals(4, each.allHolders().size()));
+  }
+
+  @Test
+  void aLostAnswerHoldsUpNoDrain() {
+    long query = finish(submit(ADA, request(REACH))).id();
+    cluster.unavailable.addAll(cluster.state().get(QueryOutcome.class, query).tables());
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.pass(600_000);
+    ExpectedFailure.of(
+        "lost-answer-holds-up-a-drain.md",
+        "the drain waits",
+        () -> assertEquals(0, status().underReplicated(), "the drain waits for these partitions"));
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.accrete.control.api.QueryReport;
@@ -27,6 +28,7 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.FusedOrder;
 import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.FusedQueries;
@@ -206,6 +208,28 @@ class SmallQueriesTest {
     attempts.getFirst().outcome.complete(new FusedOutcome.NotSmall("it is large"));
     cluster.pass(100);
     assertTrue(cluster.state().find(RunningStage.class, query).isPresent());
+  }
+
+  @Test
+  void onlyTheAnswerWhoseFileIsLostIsCalledLost() {
+    List<Long> queries = new ArrayList<>();
+    for (int fact = 0; fact < 2; fact++) {
+      queries.add(submit(fact));
+      attempts.getLast().answer();
+      cluster.pass(100);
+      sync(writes.getLast());
+    }
+    cluster.unavailable.add(writes.getFirst().part.table());
+    cluster.partial = Set.of(writes.getFirst().part.partition());
+    cluster.pass(100);
+    String status =
+        cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).toString();
+    String named = "for these queries: " + queries.getFirst();
+    assertTrue(status.contains(named), status);
+    ExpectedFailure.of(
+        "intact-answers-called-lost.md",
+        "another is named",
+        () -> assertTrue(status.contains(named + "."), "another is named"));
   }
 
   private long submit(int fact) {
