@@ -106,11 +106,8 @@ class MonitoringTest {
   /** No node can be made to get stuck from outside, so this rule is given its samples. */
   @Test
   void theAlertForAStuckThreadFires() throws Exception {
-    assumeTrue(shell.script("command -v promtool").exitCode() == 0, "install prometheus");
-    shell.write(
-        "test.yml",
+    assertRulesPass(
         """
-        rule_files: [%s]
         tests:
           - interval: 1m
             input_series:
@@ -121,18 +118,13 @@ class MonitoringTest {
                 exp_alerts:
                   - exp_labels: {instance: a}
                     exp_annotations: {summary: "A thread of a is stuck, or waits for a slow disk"}
-        """
-            .formatted(DEPLOY.resolve("alerts.yml")));
-    shell.script("promtool test rules test.yml").expect(0);
+        """);
   }
 
   @Test
   void aClusterThatGivesNoMetricsRaisesAnAlert() throws Exception {
-    assumeTrue(shell.script("command -v promtool").exitCode() == 0, "prometheus is not installed");
-    shell.write(
-        "test.yml",
+    assertRulesPass(
         """
-        rule_files: [%s]
         tests:
           - interval: 1m
             input_series:
@@ -141,9 +133,7 @@ class MonitoringTest {
             promql_expr_test:
               - {eval_time: 1m, expr: count(ALERTS), exp_samples: []}
               - {eval_time: 3m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{value: 1}]}
-        """
-            .formatted(DEPLOY.resolve("alerts.yml")));
-    shell.script("promtool test rules test.yml").expect(0);
+        """);
   }
 
   @Test
@@ -151,6 +141,12 @@ class MonitoringTest {
     List<String> unit = Files.readAllLines(DEPLOY.resolve("accrete.service"));
     assertTrue(unit.containsAll(List.of("Restart=always", "StartLimitIntervalSec=0")));
     assertTrue(unit.stream().noneMatch(line -> line.startsWith("RestartPreventExitStatus")));
+  }
+
+  private void assertRulesPass(String tests) throws Exception {
+    assumeTrue(shell.script("command -v promtool").exitCode() == 0, "install prometheus");
+    shell.write("test.yml", "rule_files: [" + DEPLOY.resolve("alerts.yml") + "]\n" + tests);
+    shell.script("promtool test rules test.yml").expect(0);
   }
 
   /** With the documented rules, except that none waits before it fires. */
