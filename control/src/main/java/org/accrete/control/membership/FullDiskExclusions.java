@@ -77,7 +77,11 @@ final class FullDiskExclusions {
     Set<NodeId> out = out();
     out.add(node);
     long members = state.members().stream().filter(member -> !member.draining()).count();
-    return out.size() <= Math.max(1, members / MOST_EXCLUDED_DIVISOR)
+    long spared =
+        out.stream()
+            .filter(each -> state.view().findLive(each).filter(Member::draining).isEmpty())
+            .count();
+    return spared <= Math.max(1, members / MOST_EXCLUDED_DIVISOR)
         && areOthersEnough(out)
         && areTwoRacksLeft(out);
   }

@@ -19,10 +19,10 @@ import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.FusedQueries;
 
 /** A working state for code that only edits it, so that the log need never answer. */
-final class UncommittedState {
+public final class UncommittedState {
   private UncommittedState() {}
 
-  static WorkingState of(ManualClock clock) {
+  public static WorkingState of(ManualClock clock) {
     return new WorkingState(context(clock), 1, _ -> {});
   }
 
