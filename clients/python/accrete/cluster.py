@@ -148,6 +148,12 @@ class Cluster:
             if len(found) >= min(rows, page["loaded_rows"]):
                 break
             after = {"from": len(found), "version": page["version"]}
+        for each in self._connection.json("GET", path("datasets", dataset), costly=True)[
+            "relations"
+        ]:
+            if each["name"] == relation and each["stale"]:
+                message = f"{relation} is stale: {each['stale_reason']}."
+                warnings.warn(message, programs.ProgramWarning, stacklevel=2)
         return pandas.DataFrame(
             {
                 column["name"]: blocks.parse(column["type"], [row[at] for row in found])

@@ -164,3 +164,12 @@ def test_the_answer_of_a_refused_save_can_be_fetched(cluster):
         query.wait()
     assert query.answer()["last"].tolist() == [(1000000,)]
     assert "raced-save" not in [each["name"] for each in cluster.datasets()]
+
+
+def test_a_preview_says_that_its_rows_are_stale(cluster):
+    pytest.importorskip("pandas")
+    cluster.load("glimpsed", EDGES)
+    save_near(cluster, "glimpsed", "glimpsed")
+    cluster.load("glimpsed", MORE, append=True)
+    with pytest.warns(accrete.ProgramWarning, match="near is stale"):
+        assert len(cluster.preview("glimpsed", "near")) == 1

@@ -192,6 +192,7 @@ class DailyLoopTest {
     assertTrue(shell.run("shell --dataset second", other).expect(0).out().startsWith("x\n1\n("));
     assertTrue(shell.run("shell --dataset first", "n\n").expect(0).out().startsWith("x\n1\n("));
     shell.run("shell --dataset first", "answer\n").expect(2, "stale");
+    shell.run("preview answer --dataset first").expect(0, "answer is stale");
   }
 
   @Test

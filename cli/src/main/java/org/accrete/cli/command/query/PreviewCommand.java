@@ -69,7 +69,8 @@ public final class PreviewCommand extends Subcommand {
   private RowPreview stored(Client client) {
     List<RowPreview> found =
         datasets.names().stream()
-            .flatMap(dataset -> RowPreview.ofStored(client, dataset, relation, rows).stream())
+            .flatMap(dataset ->
+                RowPreview.ofStored(client, terminal(), dataset, relation, rows).stream())
             .toList();
     if (found.size() != 1) {
       throw CommandFailure.badInput(

@@ -3,9 +3,11 @@ package org.accrete.cli.command.query;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
+import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.Schema;
@@ -32,10 +34,15 @@ public record RowPreview(
 
   /** Reads the rows where they are stored, so it is as quick for a billion as for ten. */
   public static Optional<RowPreview> ofStored(
-      Client client, String dataset, String relation, int limit) {
-    return client.dataset(dataset).relations().stream()
-        .filter(stored -> stored.name().equals(relation))
-        .findFirst()
+      Client client, Terminal terminal, String dataset, String relation, int limit) {
+    Optional<DatasetInfo.Stored> found =
+        client.dataset(dataset).relations().stream()
+            .filter(stored -> stored.name().equals(relation))
+            .findFirst();
+    found
+        .map(DatasetInfo.Stored::staleReason)
+        .ifPresent(why -> terminal.warn(relation + " is stale: " + why + "."));
+    return found
         .map(_ -> client.firstRows(dataset, relation, limit))
         .map(page -> new RowPreview(relation, page.columns(), page.loadedRows(), page.rows()));
   }

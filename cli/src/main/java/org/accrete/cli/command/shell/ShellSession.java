@@ -179,7 +179,7 @@ final class ShellSession {
                 stored(name).stream().anyMatch(stored -> stored.relation().equals(relation)))
             .toList();
     if (holders.size() == 1 && isAsStored(holders.getFirst(), relation)) {
-      RowPreview.ofStored(client, holders.getFirst(), relation, rows)
+      RowPreview.ofStored(client, terminal, holders.getFirst(), relation, rows)
           .ifPresent(preview -> terminal.print(preview.text()));
     } else {
       run("", relation, null).preview(rows);
