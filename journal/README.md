@@ -155,6 +155,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | fixed |
+| [the status calls intact answers lost](bugs/intact-answers-called-lost.md) | open |
+| [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | open |
+| [a preview showed stale rows as if they were current](bugs/preview-hides-staleness.md) | fixed |
 | [a snapshot's age ignored GADGET-4's `Hubble`](bugs/age-ignores-hubble.md) | fixed |
 | [answers vanished within their week](bugs/answers-vanish-early.md) | open |
 | [two races refused a sound backup for good](bugs/backup-refused-in-a-race.md) | fixed |
