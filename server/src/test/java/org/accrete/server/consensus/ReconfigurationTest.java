@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -388,7 +389,17 @@ class ReconfigurationTest {
       group.commit("kept");
       group.stop(2);
       group.aliases.put(2, 3);
+      // The cluster is busy, so entries are sent to the old name while the successor is reset.
+      group.detour =
+          (_, request) ->
+              request instanceof ConsensusRequest.DropLog
+                  ? CompletableFuture.runAsync(() -> group.commit("kept"))
+                      .thenApplyAsync(
+                          _ -> request,
+                          CompletableFuture.delayedExecutor(300, TimeUnit.MILLISECONDS))
+                  : CompletableFuture.completedFuture(request);
       group.start(3, group.folder(2));
+      TestCoordinators.await("its log", () -> !group.consensus(3).voters().members().isEmpty());
       group.replace(2, 3);
       assertEquals(List.of("kept"), group.confirmed(3));
     }
