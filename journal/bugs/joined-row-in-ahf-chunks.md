@@ -6,4 +6,6 @@
 
 **Fix.** `ChunkSeries` passes over AHF's redshift. Demanding that all series differ in a `@name` column would refuse snapshots whose number is in their rows.
 
+The first fix took any number before the redshift for the chunk's, and a tester found that it refused the whole catalogue `run.01024.z0.000.AHF_halos`. Only AHF's four digits count.
+
 **Test.** `DoubtfulTextTest.theRedshiftInAnAhfNameIsNoChunksNumber`.

@@ -7,4 +7,6 @@
 **Fix.** An input's files must have one unit. Converting to one unit would change the numbers that programs already compare with, and those that data sets hold. Separate
 directives, appends and the shares of `--on-each-node` are not compared, as they are not for any other unit.
 
-**Test.** `ParquetTypesTest.timesMustHaveOneUnit`.
+A tester found that durations still mixed, since only Arrow's schema in the footer has their unit. That is now read for plain columns, though not for durations in lists or structures.
+
+**Test.** `ParquetTypesTest.durationsMustHaveOneUnit` and `ParquetTypesTest.timesMustHaveOneUnit`.

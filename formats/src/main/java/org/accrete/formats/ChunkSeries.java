@@ -18,8 +18,11 @@ import org.accrete.formats.common.FileSplit;
 final class ChunkSeries {
   private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(|\\.[A-Za-z][^/]*)");
 
-  /** AHF ends each name with a redshift, whose decimals are no chunk's number. */
-  private static final Pattern AHF_REDSHIFT = Pattern.compile("(z-?\\d+)\\.(\\d+\\.AHF_[^/]*)$");
+  /** AHF numbers its chunks with four digits, and ends each name with a redshift. */
+  private static final Pattern AHF_CHUNK =
+      Pattern.compile("(.*)\\.(\\d{4})(\\.z-?\\d+\\.\\d+\\.AHF_[^/]*)");
+
+  private static final Pattern AHF_REDSHIFT = Pattern.compile("z-?\\d+\\.\\d+\\.AHF_[^/]*$");
 
   private ChunkSeries() {}
 
@@ -31,7 +34,9 @@ final class ChunkSeries {
     Map<String, SortedMap<Integer, Path>> series = new HashMap<>();
     Map<Object, Path> wholeFiles = new HashMap<>();
     files.forEach((file, splits) -> {
-      Matcher name = CHUNK.matcher(AHF_REDSHIFT.matcher(file.toString()).replaceFirst("$1_$2"));
+      Matcher name =
+          (AHF_REDSHIFT.matcher(file.toString()).find() ? AHF_CHUNK : CHUNK)
+              .matcher(file.toString());
       Path rival = null;
       if (name.matches()) {
         rival =

@@ -182,7 +182,7 @@ class DoubtfulTextTest {
 
   @Test
   void theRedshiftInAnAhfNameIsNoChunksNumber() throws IOException {
-    for (String name : List.of("m.0000.z0.000", "m.0001.z0.000", "n.z0.500")) {
+    for (String name : List.of("m.0000.z0.000", "m.0001.z0.000", "n.01024.z0.500")) {
       Files.writeString(folder.resolve(name + ".AHF_halos"), "#ID(1) npart(2)\n7 9\n");
     }
     assertRows(

@@ -111,10 +111,10 @@ class ParquetTypesTest {
     TestInputs.of(set, "id").fails("not an ordinary file");
   }
 
-  private Path part(String name, String query) throws Exception {
+  private Path part(String name, String query, String... options) throws Exception {
     Path file = folder.resolve("set").resolve(name);
     Files.createDirectories(file.getParent());
-    Files.move(write(query, ""), file);
+    Files.move(write(query, String.join("", options)), file);
     return folder.resolve("set");
   }
 
@@ -167,5 +167,20 @@ class ParquetTypesTest {
   @Test
   void aMaskOfOtherValuesThanBooleansIsRefused() throws SQLException {
     TestInputs.of(write("SELECT 5 a, 1 \"a.mask\"", ""), "a").fails("named as a mask");
+  }
+
+  /** These are pyarrow's schemas for a column t of durations. */
+  @Test
+  void durationsMustHaveOneUnit() throws Exception {
+    String millis =
+        "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAA"
+            + "EAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAAB0AAAABAAEAAQAAAAAAAAA";
+    String seconds =
+        "/////3AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAA"
+            + "EAAUAAgABgAHAAwAAAAQABAAAAAAAAESEAAAABgAAAAEAAAAAAAAAAEAAAB0AAYACAAGAAYAAAAAAAAA";
+    String footer = ", KV_METADATA {'ARROW:schema': '%s'}";
+    part("0.parquet", "SELECT 1000::BIGINT t", footer.formatted(millis));
+    Path set = part("1.parquet", "SELECT 2::BIGINT t", footer.formatted(seconds));
+    TestInputs.of(set, "t").fails("seconds here, but in millis");
   }
 }

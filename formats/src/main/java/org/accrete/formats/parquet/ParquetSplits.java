@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.core.columns.RowBlock;
@@ -129,9 +130,10 @@ public final class ParquetSplits {
             double files = (double) inputBytes / (double) file.size();
             long inputRows = (long) (files * (double) footer.numRows());
             ParquetSplits splits = new ParquetSplits(guard, directive, footer, inputRows);
+            Map<String, String> durations = ArrowDurations.unitsIn(footer);
             for (int column = 0; column < splits.chosen.size(); column++) {
               units.requireSame(
-                  directive.schema().columns().get(column), splits.chosen.get(column));
+                  directive.schema().columns().get(column), splits.chosen.get(column), durations);
             }
             return splits.ranges(footer);
           }

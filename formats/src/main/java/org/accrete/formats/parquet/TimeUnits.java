@@ -1,6 +1,7 @@
 package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.LogicalType;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -9,22 +10,23 @@ import org.accrete.core.rows.InputError;
 
 /** A time is read as the number that is stored, so an input's files must agree on its unit. */
 public final class TimeUnits {
-  private final Map<String, ParquetField> firstByColumn = new HashMap<>();
+  private record FirstSeen(Path file, String unit) {}
 
-  void requireSame(String column, ParquetField field) {
-    if (unitOf(field).isEmpty()) {
+  private final Map<String, FirstSeen> byColumn = new HashMap<>();
+
+  void requireSame(String column, ParquetField field, Map<String, String> durations) {
+    Path file = field.conversion().file();
+    String name = field.conversion().place();
+    Optional<String> unit = unitOf(field).or(() -> Optional.ofNullable(durations.get(name)));
+    if (unit.isEmpty()) {
       return;
     }
-    ParquetField first = firstByColumn.computeIfAbsent(column, _ -> field);
-    if (!unitOf(first).equals(unitOf(field))) {
+    FirstSeen first = byColumn.computeIfAbsent(column, _ -> new FirstSeen(file, unit.get()));
+    if (!first.unit().equals(unit.get())) {
       throw new InputError(
-          field.conversion().file().toString(),
+          file.toString(),
           "%s is in %s here, but in %s in %s"
-              .formatted(
-                  field.conversion().place(),
-                  unitOf(field).orElseThrow(),
-                  unitOf(first).orElseThrow(),
-                  first.conversion().file()),
+              .formatted(name, unit.get(), first.unit(), first.file()),
           "Write all of the files with one unit of time.");
     }
   }
