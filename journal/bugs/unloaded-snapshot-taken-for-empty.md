@@ -15,4 +15,4 @@ We did not add the linking programs' check of gaps, since trees and particles th
 
 **What is left.** `accretion-histories` and `merger-rates` cannot tell a snapshot of `scale` that the trees leave out from one that has no haloes.
 
-**Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`.
+**Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`. In `test_simulation.py`, `test_a_snapshot_that_only_the_trees_have_fails` uses a real record.

@@ -208,3 +208,12 @@ def test_a_tree_is_drawn_with_its_main_branch_in_one_column(cluster, made_up):
     assert len(set(points)) == sum(map(reaches, made_up)) == len(links.get_segments()) + 1
     snapshots = sorted(snapshot for _, snapshot in main.get_offsets().tolist())
     assert snapshots == list(range(SNAPSHOTS - len(snapshots), SNAPSHOTS))
+
+
+@pytest.mark.parametrize("name, relation", [("particle-lineage", "member"), ("infall", "velocity")])
+def test_a_snapshot_that_only_the_trees_have_fails(cluster, allowed, made_up, name, relation):
+    late, trees = f"late-{name}", f"trees-{name}"
+    cluster.query("gadget4-trees", "toy", save_as=trees)
+    cluster.load_simulation(late, allowed / "toy", snapshots=str(SNAPSHOTS - 1))
+    with pytest.raises(accrete.QueryFailed, match=f"which {relation} lacks"):
+        cluster.query(name, [late, trees], {"galaxy": [LARGEST]})

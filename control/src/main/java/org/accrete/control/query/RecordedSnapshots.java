@@ -32,6 +32,8 @@ import org.accrete.core.simulation.SnapshotList;
  * @param notes the gaps in those snapshots
  */
 record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
+  /** The measurements of haloes that a simulation gives for each of its snapshots, or for none. */
+  private static final Set<String> MEASURED = Set.of("stellar", "velocity");
 
   /** Binds all of a query's inputs, to the data sets as {@code datasets} gives them. */
   static RecordedSnapshots bind(
@@ -87,7 +89,10 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
   private static boolean has(DatasetEntry dataset, List<Long> tables) {
     SimulationRecord run = dataset.simulation().orElseThrow();
     return dataset.relations().stream()
-        .anyMatch(stored -> run.describes(stored.name()) && stored.tables().equals(tables));
+        .filter(stored -> stored.tables().equals(tables))
+        .anyMatch(stored ->
+            run.describes(stored.name())
+                || (MEASURED.contains(stored.name()) && !tables.isEmpty()));
   }
 
   private static Optional<String> note(DatasetEntry dataset) {
