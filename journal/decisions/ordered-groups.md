@@ -44,4 +44,4 @@ A rank sorts twice as many rows as there are, joins the result back, and spends 
 - Windowed rows were first written as ordinary runs. The plan interpreter passed some 2,000 programs with that, and the engine's own assertion failed on the first: a descending order is not a run's order.
 - At first every random program had a limit or a quantile, so none was planned as a small query. That hid a crash of `stddev` there, until small queries learned limits.
 
-Two of some 3,000 random programs derived one table twice, with the right answer (seed 809 of `PlannedOrdersTest` is one). We suspect a late error check, and did not trace it.
+Two of some 3,000 random programs derived one table twice, with the right answer (seed 809 of `PlannedOrdersTest` is one). The cause was [a late error check](../bugs/table-dropped-before-its-check.md).

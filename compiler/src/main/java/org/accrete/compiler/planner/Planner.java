@@ -2,6 +2,7 @@ package org.accrete.compiler.planner;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,7 @@ public final class Planner {
         worklist.context().errors().stream().map(EvaluationError::rule).collect(toSet());
     Set<Integer> unwitnessed = plan.rulesToCheck();
     boolean cleared = true;
+    List<Rule> beingChecked = new ArrayList<>();
     for (Rule rule : plan.rules()) {
       if (reported.contains(rule.number()) || (cleared && unwitnessed.contains(rule.number()))) {
         LogicalProgram check = ErrorCheck.of(rule, plan.statistics());
@@ -169,9 +171,18 @@ public final class Planner {
           return Optional.of(new NextAction.Fail(verdict.get()));
         }
         cleared &= result.isPresent() && verdict.isEmpty();
+        if (result.isEmpty()) {
+          beingChecked.add(rule);
+        }
       }
     }
-    return cleared ? Optional.empty() : Optional.of(run(program, plan, worklist, goal));
+    BooleanSupplier remaining =
+        () -> {
+          // A rule is blamed only once these are there, so they must outlast its check.
+          beingChecked.forEach(rule -> worklist.needAll(plan.fallibleInputsOf(rule)));
+          return goal.getAsBoolean();
+        };
+    return cleared ? Optional.empty() : Optional.of(run(program, plan, worklist, remaining));
   }
 
   /** Runs what has been needed so far, and drops only what the answers do not need either. */

@@ -30,6 +30,11 @@ class PlannedOrdersTest {
   }
 
   @Test
+  void aTableThatMayFailOutlastsTheCheckOfItsReader() {
+    PlansAgreeTest.check(draw(809), 809);
+  }
+
+  @Test
   void randomProgramsReachEveryPlan() {
     Set<String> stores = new TreeSet<>();
     for (int seed = 0; seed < 20; seed++) {
