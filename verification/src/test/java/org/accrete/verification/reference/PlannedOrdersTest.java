@@ -24,7 +24,7 @@ class PlannedOrdersTest {
   @Test
   void onRandomPrograms() {
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 200))
+    IntStream.range(first, first + Integer.getInteger("plans.count", 300))
         .parallel()
         .forEach(seed -> PlansAgreeTest.check(draw(seed), seed));
   }
