@@ -11,4 +11,6 @@ function` is a usual remark.
 A tester found that this refused remarks such as `# halo mass catalogue`. A comment with a number or a phrase is now no header. One that lacks the rows' delimiter must have two names out of place, or
 only declared names and their short forms (`DoubtfulTextTest.aRemarkMayMentionTheColumns`).
 
+A second plain header among symbols was refused only in the first one's order. It is now refused in any, unless it is quoted.
+
 **Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`.

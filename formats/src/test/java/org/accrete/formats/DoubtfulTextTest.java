@@ -60,6 +60,7 @@ class DoubtfulTextTest {
 
   @Test
   void onlyPlainNamesStandForOthers() throws IOException {
+    assertRows("2|40", text("#ID Np\n2 40\n", "id num_p", "format=rockstar"));
     assertRows("2|1", text("#ID PID\n2 1\n", "halo host", "format=rockstar"));
     text("#ID PID\n2 1\n", "id upid", "format=rockstar").fails("no column is named upid");
     text("#ID upid\n2 1\n", "id pid", "format=rockstar").fails("no column is named pid");
@@ -137,6 +138,8 @@ class DoubtfulTextTest {
 
   @Test
   void soIsThatOfAFileThatWasJoinedOn() throws IOException {
+    text("a,b\nx,y\nb,a\ny,x\n", "a:symbol b:symbol", CSV).fails(":3:", "repeats the header");
+    assertRows("b|a", text("a,b\n\"b\",a\n", "a:symbol b:symbol", CSV));
     text("# a,b\n1,2\n# b,a\n4,3\n", "a b", CSV).fails(":3:", "another order");
     text("# a b\n1\t2\n# b a\n4\t3\n", "a b").fails(":3:", "another order");
     assertRows("1|2 3|4", text("# a,b\n1,2\n# a,b\n3,4\n", "a b", CSV));

@@ -39,7 +39,7 @@ final class RowParser {
   private final boolean emptyLineIsRow;
   private final FieldTokenizer fields;
   private final FieldTokenizer uncommented;
-  private final byte[] firstName;
+  private final List<byte[]> headerNames;
   private final DecimalParser decimals = new DecimalParser();
   private final BlockBuilder rows;
   private final boolean isNumbered;
@@ -69,10 +69,10 @@ final class RowParser {
     fields = new FieldTokenizer(dialect);
     uncommented = new FieldTokenizer(dialect.withoutComments());
     boolean isCsv = dialect.quoted() && dialect.header() == TextDialect.Header.NAMES;
-    firstName =
-        isCsv && mapping.names().size() > 1
-            ? mapping.names().getFirst().getBytes(UTF_8)
-            : new byte[0];
+    headerNames =
+        (isCsv && mapping.names().size() > 1)
+            ? mapping.names().stream().map(name -> name.getBytes(UTF_8)).toList()
+            : List.of();
     isNumbered = mapping.directive().flag(FileDirective.NUMBERED, false);
     hasNumbers = columnTypes.stream().anyMatch(type -> type != Type.SYMBOL);
     Optional<String> nan = mapping.directive().option("nan");
@@ -164,7 +164,8 @@ final class RowParser {
     }
     checkWidth();
     if (repeatsHeader(text)) {
-      throw new BadFieldException(0, "this row repeats the header", JOINED_REMEDY);
+      throw new BadFieldException(
+          0, "this row repeats the header's names", JOINED_REMEDY + " If it is a row, quote it.");
     }
     for (int column = 0; column < types.length; column++) {
       int field = fieldOf[column];
@@ -256,9 +257,16 @@ final class RowParser {
 
   /** Among numbers a header is an error anyway. One name alone could well be a value. */
   private boolean repeatsHeader(byte[] text) {
-    return firstName.length > 0
-        && Arrays.equals(text, fields.start(0), fields.end(0), firstName, 0, firstName.length)
-        && fields.strings().equals(mapping.names());
+    for (int name = 0;
+        name < (hasNumbers ? Math.min(1, headerNames.size()) : headerNames.size());
+        name++) {
+      byte[] bytes = headerNames.get(name);
+      if (bytes.length > 0
+          && Arrays.equals(text, fields.start(0), fields.end(0), bytes, 0, bytes.length)) {
+        return fields.strings().containsAll(mapping.names());
+      }
+    }
+    return false;
   }
 
   private void checkWidth() {
