@@ -16,6 +16,9 @@ its name, its exact columns, the commits that changed it, and its number of rows
 the owner decides. One case remains that no evidence separates. In an old backup, or a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
 with the run's name, columns and exact number of rows then passes for the run's. The count is only a bound for `header` and AREPO's `star`, and is unknown for snapshots that were recorded without their files.
 
+**A fix that failed.** At first a relation was the user's if neither its commits nor its count agreed. A tester showed that one row appended to `position` under 0.2.0
+spoils both, so later snapshots were left out of it in silence. Such a relation is now in doubt if it has ever grown (`UnrecordedOriginsTest`).
+
 **Cost.** An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
 
 **Tests.** `test_origins.py` and `test_histories.py`.

@@ -39,7 +39,7 @@ final class OlderFormats {
     computed = UnrecordedSaves.savedAnswers(state);
     for (DatasetEntry dataset : older) {
       for (StoredRelation relation : dataset.relations()) {
-        restoreIfEmpty(relation);
+
         Table first = state.table(relation.tables().getFirst());
         // A small answer is gathered in one part, so it has no route, but it keeps its key.
         boolean hasLayout = !first.key().isEmpty() || !(first.route() instanceof Route.Anywhere);
@@ -51,6 +51,9 @@ final class OlderFormats {
   }
 
   static void upgrade(WorkingState workingState) {
+    workingState.state().all(DatasetEntry.class).stream()
+        .flatMap(dataset -> dataset.relations().stream())
+        .forEach(relation -> restoreIfEmpty(workingState, relation));
     List<DatasetEntry> older =
         workingState.state().all(DatasetEntry.class).stream()
             .filter(each -> each.relations().stream().anyMatch(OlderFormats::isOlder))
@@ -146,10 +149,10 @@ final class OlderFormats {
    * Release 0.1.0 took the table of a clustered relation that had no rows for a cached index, and
    * deleted it when the cluster repartitioned. Only a relation's first table can be clustered.
    */
-  private void restoreIfEmpty(StoredRelation relation) {
+  private static void restoreIfEmpty(WorkingState workingState, StoredRelation relation) {
     List<Type> types = relation.schema().types();
     for (long id : relation.tables().stream().limit(1).toList()) {
-      if (!state.hasTable(id)) {
+      if (!workingState.state().hasTable(id)) {
         workingState.putTable(
             new Table(id, types, new Route.Anywhere(), List.of(), Statistics.EMPTY), List.of());
         workingState.logAfterCommit(

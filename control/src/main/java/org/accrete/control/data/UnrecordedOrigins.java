@@ -81,7 +81,10 @@ record UnrecordedOrigins(Catalogue state, DatasetEntry dataset) {
     if (rows == 0 || (cameWithRun && isCounted)) {
       return Optional.of(RowOrigin.SIMULATED);
     }
-    return Optional.of(RowOrigin.PERHAPS_SIMULATED).filter(_ -> cameWithRun || isCounted);
+    // A user's append hides both the commits and the count.
+    boolean hasGrown = relation.version() > relation.created();
+    return Optional.of(RowOrigin.PERHAPS_SIMULATED)
+        .filter(_ -> cameWithRun || isCounted || hasGrown);
   }
 
   private boolean couldGive(SimulationRecord run, StoredRelation relation) {
