@@ -6,6 +6,8 @@ Found by a tester of `7143d708`.
 
 **Cause.** Logs are ranked by term, and the first run had given its copy of the old log a term of a million.
 
-**Fix.** A first log that never ran gives way to a log that has more of the cluster that it was made from. Where the operator chooses, the dry run says that such a log's term means nothing.
+**Fix.** A first log that never ran gives way to a log that has more of the cluster that it was made from, or a later decision of any replaced cluster. Where the operator chooses, the dry run says that such a log's term means nothing.
+
+**A fix that failed.** The first knew only the latest recovery's source. A tester made the mistake twice, and lost the data again. The second rule goes by the leaders' wall clocks.
 
 **Test.** `ClusterCreationTest.aRecoveryThatNeverStartedIsDoneAgainFromALaterLog`.

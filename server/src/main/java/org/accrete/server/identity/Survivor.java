@@ -64,12 +64,19 @@ public record Survivor(
     return state.author() == cluster;
   }
 
-  /** Whether the other has more of the very cluster that this unused log was recovered from. */
+  /**
+   * Whether this log is unused, and the other has decisions that it lacks. A recovery keeps the
+   * time of its source's last decision, so that time still serves after several in a row.
+   */
   private boolean isRedoneFrom(Survivor other, ClusterLineage lineage) {
+    int recoveriesAgo = lineage.replaced().indexOf(other.cluster);
+    boolean continuesSource =
+        recoveriesAgo == 0
+            && cluster == lineage.cluster()
+            && other.state.version() >= state.version();
     return hasNeverRun()
-        && lineage.replaced().indexOf(other.cluster) == 0
-        && other.cluster != cluster
-        && other.state.version() >= state.version();
+        && recoveriesAgo >= 0
+        && (continuesSource || other.decidedAt().isAfter(decidedAt()));
   }
 
   private static Optional<Survivor> replay(Path data, HistoryPosition seen) throws IOException {

@@ -13,6 +13,7 @@ import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterTime;
 import org.accrete.control.state.FirstState;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
@@ -138,15 +139,18 @@ class ClusterCreationTest {
     assertThrows(IOException.class, () -> positionOf(used));
   }
 
-  @Test
-  void aRecoveryThatNeverStartedIsDoneAgainFromALaterLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aRecoveryThatNeverStartedIsDoneAgainFromALaterLog(int mistakes) throws IOException {
     Path later = coordinator("later", 3);
     LogEntry start = FirstState.ofNewCluster(first);
-    LogEntry further = new LogEntry(50, first, start.time(), start.edits());
+    LogEntry further = new LogEntry(50, first, new ClusterTime(9_000, 9_000), start.edits());
     FirstLog log = new FirstLog(DataFolder.consensusIn(later), first);
     log.stage(3, COORDINATORS, out -> StoredCodec.write(LogEntry.class, further, out));
     log.install();
-    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    for (int each = 0; each < mistakes; each++) {
+      ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    }
     assertEquals(
         later, Survivor.latestOf(List.of(data, later), credentials.lineage()).orElseThrow().data());
   }
