@@ -81,11 +81,7 @@ class History:
     def append(self) -> None:
         for name in self._pick(self._unary()):
             rows, old = self._some_rows(), self.now[name]
-            try:
-                self._load(name, rows, append=True)
-            except accrete.InputError as error:
-                assert old.reads and "a refresh has taken rows out" in str(error)
-                return
+            self._load(name, rows, append=True)
             if rows:
                 self.now[name] = replace(old.having(old.rows | rows), appended=True)
 

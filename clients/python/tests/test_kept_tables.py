@@ -49,17 +49,8 @@ def test_a_backup_outlasts_the_repartitioning_of_a_refreshed_relation(tmp_path: 
         cluster.stop()
         cluster = accrete.start(tmp_path / "cluster", threads=before // 2 + 1, memory="1G")
         eventually(lambda: cluster.status()["partitions"] != before)
-        eventually(lambda: takes_appends(cluster))
+        # An append waits until the relation has been rewritten without its tombstones.
+        cluster.load("box", {"top": np.zeros((0, 1), int)}, append=True)
         time.sleep(8)  # Tables that nothing keeps are deleted by then.
         files = [post("backups/tasks", task=task) for task in plan["tasks"]]
         assert sum(file["rows"] for file in files) == 10_001 + 9_999
-
-
-def takes_appends(cluster: Any) -> bool:
-    """A relation takes none while it has tombstones."""
-    try:
-        cluster.load("box", {"top": np.zeros((0, 1), int)}, append=True)
-    except accrete.InputError as error:
-        assert "taken rows out" in str(error)
-        return False
-    return True

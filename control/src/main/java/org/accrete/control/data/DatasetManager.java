@@ -103,6 +103,8 @@ public final class DatasetManager {
     if (staleness == null || stalenessVersion != state.counters().lastVersion()) {
       staleness = new Staleness(state);
       stalenessVersion = state.counters().lastVersion();
+      // An attempt that is undone does not give its versions back.
+      workingState.attempts().onUndo(() -> staleness = null);
     }
     return staleness;
   }
@@ -146,11 +148,7 @@ public final class DatasetManager {
             "data set %s already has %s; append to it (--append), or drop it first (accrete drop %1$s --relation %2$s)"
                 .formatted(name, schema.relation()));
       }
-      if (stored.filter(relation -> !relation.removed().isEmpty()).isPresent()) {
-        throw Refusal.badRequest(
-            "a refresh has taken rows out of %s in data set %s, so nothing can be appended to it; load the rows under another name, or save it again with --replace first"
-                .formatted(schema.relation(), name));
-      }
+
       stored.ifPresent(relation -> checkSchema(name, relation.schema(), schema));
     }
   }

@@ -2,6 +2,7 @@ package org.accrete.control.data;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Rewrite;
 import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.table.Part;
 
@@ -122,6 +124,37 @@ record LoadClustering(
             || replicaTracker.underReplicated() > 0);
   }
 
+  /**
+   * The relations whose tombstones could cancel rows that the load appends. It is not committed
+   * until {@link RewriteManager} has applied those.
+   */
+  static List<DatasetEntry.StoredRelation> withTombstones(LoadEntry load, Catalogue state) {
+    LoadRequest request = load.request();
+    if (load.phase() != LoadEntry.Phase.CLOSING || request.replacesRelations()) {
+      return List.of();
+    }
+    return state.find(DatasetEntry.class, request.dataset()).stream()
+        .flatMap(dataset -> dataset.relations().stream())
+        .filter(stored -> !stored.removed().isEmpty())
+        .filter(stored ->
+            request.relations().stream().anyMatch(each -> each.relation().equals(stored.name())))
+        .toList();
+  }
+
+  boolean awaitsRewrite(LoadEntry load) {
+    return !withTombstones(load, workingState.state()).isEmpty();
+  }
+
+  /** A client waits for a rewrite that has begun, but is told if none can. */
+  private boolean isRewriting(LoadEntry load) {
+    Catalogue state = workingState.state();
+    return withTombstones(load, state).stream()
+        .anyMatch(stored ->
+            state.all(Rewrite.class).stream()
+                .anyMatch(
+                    rewrite -> !Collections.disjoint(rewrite.segments(), stored.allTables())));
+  }
+
   Optional<String> failure(LoadEntry load) {
     return clusterings.failure(load.query());
   }
@@ -135,7 +168,10 @@ record LoadClustering(
     }
     return new LeaderReply.Clustering(
         new ClusteringStatus(
-            (load.phase() != LoadEntry.Phase.OPEN && !isRunning(load) && !awaitsLastCopy(load))
+            (load.phase() != LoadEntry.Phase.OPEN
+                    && !isRunning(load)
+                    && !awaitsLastCopy(load)
+                    && !isRewriting(load))
                 || hasLostBothCopies(load),
             lost));
   }

@@ -262,7 +262,8 @@ public final class LoadManager {
       }
       if (clustering.isRunning(load)
           || clustering.fallsBack(load)
-          || clustering.awaitsLastCopy(load)) {
+          || clustering.awaitsLastCopy(load)
+          || clustering.awaitsRewrite(load)) {
         return Optional.empty();
       }
 
@@ -324,6 +325,10 @@ public final class LoadManager {
     if ((clustering.isRunning(load) || clustering.awaitsLastCopy(load))
         && !clustering.hasLostBothCopies(load)) {
       return unavailable("the rows are still being clustered; repeat the commit");
+    } else if (clustering.awaitsRewrite(load) && !clustering.hasLostBothCopies(load)) {
+      return unavailable(
+          "a relation that has lost rows in a refresh must first be rewritten, which needs room on"
+              + " the disks and every copy of the data; repeat the commit");
     }
     Optional<String> failure =
         !clustering.hasLostBothCopies(load)

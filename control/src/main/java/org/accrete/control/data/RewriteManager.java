@@ -19,6 +19,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TablePin;
@@ -62,6 +63,9 @@ public final class RewriteManager {
   private final Map<Long, MergingTable> mergingTables = new HashMap<>();
   private Map<Long, Watch> watches = new HashMap<>();
   private long lookAtMillis;
+
+  /** The tables of each relation that must lose its tombstones before a load can append to it. */
+  private Set<List<Long>> awaitedByLoads = Set.of();
 
   public RewriteManager(
       WorkingState workingState,
@@ -116,9 +120,14 @@ public final class RewriteManager {
       watches = new HashMap<>();
       SegmentBoundaries boundaries = new SegmentBoundaries(state);
       Set<Long> tagEnds = tagEnds();
+      awaitedByLoads =
+          state.all(LoadEntry.class).stream()
+              .flatMap(load -> LoadClustering.withTombstones(load, state).stream())
+              .map(DatasetEntry.StoredRelation::allTables)
+              .collect(Collectors.toSet());
       for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
         for (DatasetEntry.StoredRelation relation : dataset.allRelations()) {
-          if (!RewritePolicy.isFinal(relation, state)) {
+          if (isAwaited(dataset, relation) || !RewritePolicy.isFinal(relation, state)) {
             long id = state.sourceOf(relation.tables().getFirst());
             Watch watch = watches.computeIfAbsent(id, _ -> earlier.getOrDefault(id, new Watch()));
             workingState
@@ -132,6 +141,12 @@ public final class RewriteManager {
       lookAtMillis =
           workingState.millis() + (state.count(Rewrite.class) > 0 ? BUSY_LOOK_MILLIS : LOOK_MILLIS);
     }
+  }
+
+  private boolean isAwaited(DatasetEntry dataset, DatasetEntry.StoredRelation relation) {
+    return !dataset.isTag()
+        && !awaitedByLoads.isEmpty()
+        && awaitedByLoads.contains(relation.allTables());
   }
 
   private Set<Long> tagEnds() {
@@ -158,7 +173,10 @@ public final class RewriteManager {
     if (now < watch.retryAtMillis || state.count(Rewrite.class) >= MOST_AT_ONCE) {
       return;
     }
-    List<Table> misfits = policy.toCluster(relation, dataset.isTag(), tagEnds);
+    List<Table> misfits =
+        isAwaited(dataset, relation)
+            ? relation.allTables().stream().map(state::table).toList()
+            : policy.toCluster(relation, dataset.isTag(), tagEnds);
     boolean isMerge = misfits.isEmpty();
     if (isMerge && dataset.isTag()) {
       return;
