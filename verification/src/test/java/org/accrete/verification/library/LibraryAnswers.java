@@ -137,12 +137,17 @@ abstract class LibraryAnswers {
   }
 
   /** A case's first line, such as "given haloes", names the file with its input. */
+  static String workedInput(String name) throws IOException {
+    return worked(
+        worked(name + ".expected").lines().findFirst().orElseThrow().replace("given ", "")
+            + ".given");
+  }
+
   private void checkWorkedCase(String name) throws IOException {
     String text = Library.text(name);
     Program program = Compiler.compile(name, text);
     String worked = worked(name + ".expected");
-    String input = worked.lines().findFirst().orElseThrow().replace("given ", "") + ".given";
-    RelationRows actual = answer(text, RelationRows.parse(program, worked(input)));
+    RelationRows actual = answer(text, RelationRows.parse(program, workedInput(name)));
     program
         .outputs()
         .forEach(output -> RelationRows.parse(program, worked).assertSame(output.name(), actual));

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.accrete.cli.Accrete;
 import org.accrete.compiler.Compiler;
@@ -19,6 +24,9 @@ import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.ReferenceEvaluator;
+import org.accrete.verification.reference.StepBudget;
 import org.accrete.verification.reference.Value;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -27,6 +35,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The library as an analyst uses it: files loaded into three processes, through the command line.
@@ -70,6 +79,58 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     }
   }
 
+  /** The worked case arrives in two loads, and the outputs are saved after the first. */
+  @ParameterizedTest
+  @MethodSource("org.accrete.verification.library.Library#names")
+  void aRefreshGivesWhatAFreshRunDoes(String name) throws IOException {
+    Program program = Compiler.compile(name, Library.text(name));
+    RelationRows first = RelationRows.parse(program, workedInput(name));
+    RelationRows second = withheld(program, first);
+    String at = "--cluster=" + cluster;
+    accrete("load", name, "--schema=" + name, "-F=" + write(program, first), at);
+    accrete("query", name, "--dataset=" + name, "--save-as=saved-" + name, at);
+    accrete("load", name, "--schema=" + name, "-F=" + write(program, second), "--append", at);
+    JsonNode done =
+        new ObjectMapper().readTree(run(0, "refresh", "saved-" + name, "--json", "-q", at));
+    assertEquals(1, done.get("queries").size(), done::toString);
+
+    Path fresh = Files.createTempDirectory(scratch, "fresh");
+    Path saved = Files.createTempDirectory(scratch, "saved");
+    List<String> outputs = program.outputs().stream().map(Relation::name).toList();
+    accrete("query", name, "--dataset=" + name, "-D=" + fresh, at);
+    accrete(
+        "query",
+        "-e",
+        ".output " + String.join(", ", outputs),
+        "--dataset=saved-" + name,
+        "-D=" + saved,
+        at);
+    assertEquals(read(program, fresh), read(program, saved));
+  }
+
+  /** Takes a row out of each input that can spare one and still pass the program's checks. */
+  private static RelationRows withheld(Program program, RelationRows given) {
+    Map<String, List<List<Value>>> inputs = new TreeMap<>();
+    program
+        .inputs()
+        .forEach(each -> inputs.put(each.name(), new ArrayList<>(given.of(each.name()))));
+    RelationRows taken = new RelationRows();
+    inputs.forEach((relation, rows) -> {
+      for (List<Value> row : List.copyOf(rows)) {
+        rows.remove(row);
+        if (!rows.isEmpty()
+            && ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE))
+                instanceof Outcome.Fixpoint) {
+          given.of(relation).remove(row);
+          taken.of(relation).add(row);
+          return;
+        }
+        rows.add(row);
+      }
+    });
+    return taken;
+  }
+
   private static Path write(Program program, RelationRows given) throws IOException {
     Path folder = Files.createTempDirectory(scratch, "case");
     for (Relation input : program.inputs()) {
@@ -90,6 +151,10 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     accrete(
         "query", file.toString(), "--dataset=" + dataset, "-D=" + folder, "--cluster=" + cluster);
 
+    return read(program, folder);
+  }
+
+  private static RelationRows read(Program program, Path folder) throws IOException {
     RelationRows rows = new RelationRows();
     for (Relation output : program.outputs()) {
       for (String line : Files.readAllLines(folder.resolve(output.name() + ".csv"))) {
