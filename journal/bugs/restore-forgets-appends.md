@@ -15,4 +15,4 @@ its origin and the change for which it is refused, if any.
 for what 0.2.0 has restored and not refreshed, which is known by a recipe without a request id. The first refresh after a restore runs afresh anyway, so this costs one command and no time.
 In such a backup, a relation whose input was dropped is read with a note, even if it had been refused: refusing them all would lock away results that cannot be computed again.
 
-**Tests.** `test_origins.py` and `test_histories.py`.
+**Tests.** `test_origins.py` and `test_histories.py`. On 7143d708, its seed 6 from the folder of format 4 loses the rows at step 12.

@@ -14,4 +14,4 @@ lose the indexes and refresh baselines that were made of such a relation. Append
 
 **Cost.** Rows that 0.2.0 has deleted must be loaded again. A relation that it skipped has lost its chosen key, which changes only speed.
 
-**Tests.** `test_origins.py`, and `test_histories.py` from both `origins` archives.
+**Tests.** `test_origins.py`, and `test_histories.py` from both `origins` archives. On 7143d708, the history from `origins-2` fails at its first comparison of the second relation.

@@ -21,4 +21,5 @@ spoils both, so later snapshots were left out of it in silence. Such a relation 
 
 **Cost.** An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
 
-**Tests.** `test_origins.py` and `test_histories.py`.
+**Tests.** `test_origins.py` and `test_histories.py`. On 7143d708, its seed 100 from the folder of format 4 loses rows of `stellar` at step 17. Four other seeds
+ended sooner, at the refused append. `ACCRETE_HISTORY_SEED` and `ACCRETE_HISTORY_STEPS` choose other and longer histories.
