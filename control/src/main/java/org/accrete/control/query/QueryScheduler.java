@@ -261,14 +261,14 @@ final class QueryScheduler {
 
   private boolean replanIfSkewed(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShownToItsOwner(stage)) {
+    if (progress.isEmpty() || progress.get().hubs().isEmpty()) {
       return false;
     }
     SealedWork work = state.get(SealedWork.class, run.id());
     int workers = state.view().live().stream().mapToInt(each -> each.identity().workers()).sum();
     long ageMillis = workingState.millis() - stage.startedAtMillis();
     List<Hub> hubs =
-        new SkewPolicy(progress.get(), workers, ageMillis)
+        new SkewPolicy(progress.get(), workers, ageMillis, stages.isShownToItsOwner(stage))
             .worthSlicing(work.hubs(), context.thresholds());
     if (!hubs.isEmpty()) {
       workingState.put(work.withHubs(hubs));

@@ -15,8 +15,11 @@ import org.accrete.runtime.port.StageProgress;
  * <p>Doing it all again costs each worker the mean of the work so far. So one key must already have
  * cost its owner more than that: then a hub that stops growing at that very moment has lost no more
  * time by being sliced than it had lost by itself.
+ *
+ * @param isWatched whether its owner has taken snapshots. Then, as with one worker, it is given up
+ *     only for a key that a slice cannot bear
  */
-record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
+record SkewPolicy(StageProgress progress, int workers, long ageMillis, boolean isWatched) {
 
   /** While we are at it, keys are sliced from one part in this many of the mean. */
   private static final int LESSER_HUB = 8;
@@ -33,9 +36,13 @@ record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
     long enough =
         Math.max(mean, thresholds.hubWork() * Math.max(1, ageMillis / ServiceClass.SMALL_MILLIS));
     List<Hub> spreadable = fresh.stream().filter(hub -> hub.rows() > 0).toList();
-    if (workers == 1
-        || spreadable.stream()
-            .noneMatch(hub -> workByHash.getOrDefault(hub.hash(), 0L) >= enough)) {
+    if (workers == 1 || isWatched) {
+      return spreadable.stream()
+          .filter(Hub::isTooSlow)
+          .limit(Hub.MOST_IN_QUERY - sliced.size())
+          .toList();
+    } else if (spreadable.stream()
+        .noneMatch(hub -> workByHash.getOrDefault(hub.hash(), 0L) >= enough)) {
       return List.of();
     }
     return spreadable.stream()

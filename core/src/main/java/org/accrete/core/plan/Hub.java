@@ -15,9 +15,15 @@ public record Hub(String relation, List<Integer> key, long hash, long rows, long
   /** Bounds a query's reports and plans, and how often it can start a stage again. */
   public static final int MOST_IN_QUERY = 64;
 
-  /** Stands for some key whose rows have taken so long that the stage must be given up. */
+  private static final long ENDLESS_ROWS = 1L << 44;
+
+  /** Stands for some key that takes so much time or memory that the stage must be given up. */
   public static Hub tooSlow(String relation, List<Integer> key) {
-    return new Hub(relation, key, 0, 1L << 44, 0);
+    return new Hub(relation, key, 0, ENDLESS_ROWS, 0);
+  }
+
+  public boolean isTooSlow() {
+    return rows == ENDLESS_ROWS;
   }
 
   public long work() {

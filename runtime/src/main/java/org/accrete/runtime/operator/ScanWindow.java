@@ -3,6 +3,7 @@ package org.accrete.runtime.operator;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.accrete.core.columns.SecretHash;
 import org.accrete.core.columns.SelectionVectors;
@@ -27,6 +28,7 @@ public final class ScanWindow {
   private final long table;
   private final List<Integer> read;
   private final int vectorRows;
+  private final LongConsumer beforeGrowth;
 
   /** By the table's numbering, and then the number of each row's key among those that are here. */
   private final long[][] columns;
@@ -35,10 +37,10 @@ public final class ScanWindow {
   private final long[][] keys;
 
   /** Each row's key number. While the window is filled, non-zero where a key begins. */
-  private final long[] numbers;
+  private long[] numbers = {};
 
   /** Each group's first row, and then the end of the last. */
-  private final int[] starts;
+  private int[] starts = {};
 
   private final @Nullable Lookup[] lookups;
   private @Nullable RowCursor cursor;
@@ -49,24 +51,40 @@ public final class ScanWindow {
   private boolean beginsGroup = true;
   private boolean endsGroup = true;
 
-  public ScanWindow(Table table, Collection<Integer> wanted, int vectorRows) {
+  /** {@code beforeGrowth} hears roughly how much more of the heap it is about to take. */
+  public ScanWindow(
+      Table table, Collection<Integer> wanted, int vectorRows, LongConsumer beforeGrowth) {
     this.table = table.id();
     this.vectorRows = vectorRows;
+    this.beforeGrowth = beforeGrowth;
     read = Stream.concat(table.key().stream(), wanted.stream()).distinct().toList();
-    int capacity = MOST_VECTORS * vectorRows;
-    columns = new long[table.types().size() + 1][];
-    Arrays.setAll(columns, column -> new long[read.contains(column) ? capacity : 0]);
-    buffers = read.stream().map(column -> columns[column]).toArray(long[][]::new);
-    keys = Arrays.copyOf(buffers, table.key().size());
-    numbers = new long[capacity];
-    columns[table.types().size()] = numbers;
-    starts = new int[capacity + 1];
+    columns = new long[table.types().size() + 1][0];
+    buffers = new long[read.size()][0];
+    keys = new long[table.key().size()][];
     lookups = new Lookup[columns.length];
   }
 
-  /** Roughly what it takes of the heap. */
-  public long heapBytes() {
-    return (buffers.length + 3L) * numbers.length * Long.BYTES;
+  /** It is no longer than the largest group has needed. */
+  private void growTo(int capacity) {
+    beforeGrowth.accept(heapBytes(capacity - numbers.length));
+    for (int at = 0; at < buffers.length; at++) {
+      buffers[at] = Arrays.copyOf(buffers[at], capacity);
+      columns[read.get(at)] = buffers[at];
+    }
+    System.arraycopy(buffers, 0, keys, 0, keys.length);
+    numbers = new long[capacity];
+    columns[columns.length - 1] = numbers;
+    starts = new int[capacity + 1];
+    Arrays.fill(lookups, null);
+  }
+
+  private long heapBytes(int capacity) {
+    return (buffers.length + 3L) * capacity * Long.BYTES;
+  }
+
+  /** Gives back the heap that it was charged. It must not be used again. */
+  public void release() {
+    beforeGrowth.accept(-heapBytes(numbers.length));
   }
 
   /** Starts on the keys whose hashes are in the range. */
@@ -86,7 +104,7 @@ public final class ScanWindow {
     number++;
     beginsGroup = endsGroup;
     int target = vectorRows;
-    while (!fillTo(target) && target < numbers.length) {
+    while (!fillTo(target) && target < MOST_VECTORS * vectorRows) {
       target *= 2;
     }
     // Unless the range has ended, the last group may go on in rows that are not yet read.
@@ -107,6 +125,9 @@ public final class ScanWindow {
 
   /** Says whether some group is then known to have ended. */
   private boolean fillTo(int target) {
+    if (target > numbers.length) {
+      growTo(target);
+    }
     if (cursor != null && buffered < target) {
       buffered += cursor.fill(buffers, buffered, target - buffered);
       cursor = buffered < target ? null : cursor;

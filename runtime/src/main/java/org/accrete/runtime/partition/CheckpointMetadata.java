@@ -14,7 +14,8 @@ import org.accrete.runtime.state.SequentialPending;
  *     partition is in it
  * @param checkpointedEverywhere every partition had a checkpoint that covered this generation
  * @param discardedUpTo rows of exchanges that were fired up to this generation are missing
- * @param marks of each firing source that has a cursor, in order
+ * @param marks of each firing source that has a cursor, in order, and then the beginnings of each
+ *     accumulation's slices
  * @param merged for each store, how many of its backlog's rows in this stream no longer wait
  * @param firingMarks how far long firings had got
  */

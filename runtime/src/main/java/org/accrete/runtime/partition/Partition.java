@@ -2,13 +2,13 @@ package org.accrete.runtime.partition;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
@@ -68,7 +68,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
-  private final Map<Integer, SlicePositions> slicePositions = new HashMap<>();
+  private final Map<Integer, SlicePositions> slicePositions = new TreeMap<>();
   private final FiringMarks firingMarks;
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
   private final Set<Hub> reportedHubs = new LinkedHashSet<>();
@@ -268,6 +268,14 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return Objects.requireNonNull(slicePositions.get(store));
   }
 
+  /** The last generation before work began on a slice that is still pending. */
+  public int beforeUnfinishedSlices() {
+    return slicePositions.values().stream()
+        .flatMapToInt(SlicePositions::unfinishedSince)
+        .map(generation -> generation - 1)
+        .reduce(Generation.EVERYTHING, Math::min);
+  }
+
   /** Asks for the stage to be planned again with this hub in mind. */
   public void report(Hub hub) {
     reportedHubs.add(hub);
@@ -452,7 +460,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
         checkpointedEverywhere,
         discardedUpTo,
         new LinkedHashSet<>(errors),
-        cursors().stream().map(SequentialPending::marks).toList(),
+        Stream.concat(
+                cursors().stream().map(SequentialPending::marks),
+                slicePositions.values().stream().map(SlicePositions::beginnings))
+            .toList(),
         backlogs.mergedSinceSaved(),
         firingMarks.save());
   }
@@ -471,6 +482,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
     List<SequentialPending> cursors = cursors();
     for (int i = 0; i < cursors.size(); i++) {
       cursors.get(i).restore(metadata.marks().get(i));
+    }
+    int next = cursors.size();
+    for (SlicePositions positions : slicePositions.values()) {
+      positions.restoreBeginnings(metadata.marks().get(next++));
     }
     backlogs.discardMerged(metadata.merged());
     firingMarks.restore(metadata.firingMarks());

@@ -3,8 +3,10 @@ package org.accrete.runtime.schedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.table.HashRange;
@@ -36,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slice begins as one position, and doubles while twice as much is within the {@link
  * SliceLimits}, and its memory can be reserved. Keys come in order of their hashes, so the first
- * half foretells the second.
+ * half foretells the second. A slice that takes far longer all the same is begun again in smaller
+ * ones.
  *
  * <p>A slice outlasts an epoch, since it depends only on the table. It is also kept after it has
  * been sent, until its memory is needed, so that a rewind seldom has it aggregated again.
@@ -47,6 +50,8 @@ public final class SliceAggregator implements AutoCloseable {
     OperatorChain of(PlanFragment fragment, RowSender sink, ScanWindow window);
   }
 
+  private static final int CUTS_OF_AN_OVERDUE_SLICE = 8;
+
   private final Accumulation accumulation;
   private final int partitions;
 
@@ -54,8 +59,7 @@ public final class SliceAggregator implements AutoCloseable {
   private final SliceLimits limits;
   private final Reservation room;
   private final LongSupplier clock;
-  private final ScanWindow window;
-  private final List<OperatorChain> chains;
+  private final Supplier<SliceScan> scans;
   private final long[][] outgoing;
   private final PartitionFilter filter;
 
@@ -65,6 +69,10 @@ public final class SliceAggregator implements AutoCloseable {
   /** Oldest first. Their bytes are reserved. */
   private final List<CompleteSlice> kept = new ArrayList<>();
 
+  /** Absent while there is nothing to aggregate, so that a stage may have many aggregates. */
+  private @Nullable SliceScan scan;
+
+  private long mostPositions;
   private @Nullable Progress slice;
   private @Nullable CompleteSlice sending;
   private int rewindsUndergone;
@@ -82,6 +90,7 @@ public final class SliceAggregator implements AutoCloseable {
     final PartialAggregates aggregates =
         new PartialAggregates(accumulation.reduction(), accumulation.width(), scratch);
     final long startNanos = clock.getAsLong();
+    final SliceCost cost = new SliceCost(startNanos);
 
     /** All but the last are in it whole. */
     final List<Partition> members = new ArrayList<>();
@@ -102,13 +111,6 @@ public final class SliceAggregator implements AutoCloseable {
 
     long earlierBytes;
     long reservedBytes;
-    int windowRows;
-
-    /** How many of the window's vectors have been started, counting each for every chain. */
-    int started;
-
-    /** Since the window last ended with a group. */
-    long groupWork;
 
     long end() {
       return Math.min(start + length, positionsOf(members.getLast()).size());
@@ -123,6 +125,7 @@ public final class SliceAggregator implements AutoCloseable {
       ScratchBuffers scratch,
       SliceLimits limits,
       Reservation room,
+      LongConsumer heap,
       LongSupplier clock) {
     this.accumulation = accumulation;
     this.partitions = partitions;
@@ -132,7 +135,7 @@ public final class SliceAggregator implements AutoCloseable {
     this.room = room;
     this.clock = clock;
     outgoing = new long[accumulation.store().types().size()][scratch.vectorRows()];
-    window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
+    mostPositions = limits.rows();
     filter =
         new PartitionFilter(
             accumulation.store(), partitions, accumulation.width() + 1, scratch.vectorRows());
@@ -153,11 +156,12 @@ public final class SliceAggregator implements AutoCloseable {
             }
           }
         };
-    chains = accumulation.fragments().stream().map(each -> factory.of(each, sink, window)).toList();
+    scans = () -> new SliceScan(accumulation, factory, sink, scratch.vectorRows(), heap);
   }
 
-  public long heapBytes() {
-    return window.heapBytes();
+  /** Whether it has its window and operators on the heap. */
+  public boolean isOpen() {
+    return scan != null;
   }
 
   /** How many positions it has stamped in this epoch. */
@@ -179,7 +183,6 @@ public final class SliceAggregator implements AutoCloseable {
     }
     othersAreFinished = rewinds.getLast().ahead() == Generation.EVERYTHING;
     if (slice != null && slice.onlyForRestored) {
-      chains.forEach(OperatorChain::abandon);
       abandonSlice();
     }
     sending = null;
@@ -208,7 +211,7 @@ public final class SliceAggregator implements AutoCloseable {
     while (work < budgetRows) {
       if (slice == null && sending == null) {
         sending = kept.stream().filter(CompleteSlice::isDue).findFirst().orElse(null);
-        slice = sending == null ? begin(among) : null;
+        slice = sending == null ? begin(among, outbox.generation()) : null;
       }
       if (slice != null) {
         work += 1 + aggregate(slice, budgetRows - work, among);
@@ -221,17 +224,19 @@ public final class SliceAggregator implements AutoCloseable {
     return work;
   }
 
-  private @Nullable Progress begin(List<Partition> among) {
+  private @Nullable Progress begin(List<Partition> among, int generation) {
     for (Partition partition : among) {
       if (positionsOf(partition).pending().isDue()) {
         Progress fresh = new Progress();
         fresh.members.add(partition);
         fresh.start = positionsOf(partition).firstPending();
         fresh.onlyForRestored = isOnlyForRestored(partition, 1);
+        positionsOf(partition).beginSlice(generation);
         extend(fresh, 1);
         return fresh;
       }
     }
+    releaseScan();
     return null;
   }
 
@@ -249,47 +254,73 @@ public final class SliceAggregator implements AutoCloseable {
     current.earlierBytes = current.aggregates.bytes();
     current.positions += current.end() - from;
     HashRange all = HashRange.ofPartition(partition.number(), partitions);
-    window.open(
-        partition.index(accumulation.table().id()),
-        positionsOf(partition).hashes(all, from, current.end()));
+    scan()
+        .window
+        .open(
+            partition.index(accumulation.table().id()),
+            positionsOf(partition).hashes(all, from, current.end()));
   }
 
   private int aggregate(Progress current, int budgetRows, List<Partition> among) {
-    OperatorChain last = chains.get(Math.floorMod(current.started - 1, chains.size()));
-    if (!last.isDone()) {
-      int work = last.run(Rewind.NOTHING, budgetRows);
-      current.groupWork += work;
-      watchForHub(current);
-      return work;
-    }
-    int from = current.started / chains.size() * scratch.vectorRows();
-    if (from < current.windowRows) {
-      int count = Math.min(scratch.vectorRows(), current.windowRows - from);
-      chains
-          .get(current.started++ % chains.size())
-          .startInWindow(from, count, current.members.getLast());
+    current.cost.step(clock.getAsLong());
+    if (current.cost.nanos > SliceLimits.OVERDUE_NANOS && current.positions > 1) {
+      mostPositions = Math.max(1, current.positions / CUTS_OF_AN_OVERDUE_SLICE);
+      abandonSlice();
       return 0;
     }
-    if (window.endsGroup()) {
-      current.aggregates.forgetRows(window.keys());
-      current.groupWork = 0;
+    SliceScan reading = scan();
+    if (!reading.lastStarted().isDone()) {
+      int work = reading.lastStarted().run(Rewind.NOTHING, budgetRows);
+      current.cost.keyWork += work;
+      watchForHub(current);
+      return work;
+    } else if (reading.startNext(current.members.getLast())) {
+      return 0;
     }
-    current.started = 0;
-    current.windowRows = window.next();
-    if (current.windowRows == 0 && !grow(current, among)) {
+    if (reading.window.endsGroup()) {
+      current.aggregates.forgetRows(reading.window.keys());
+      current.cost.beginKey(current.aggregates.bytes());
+    }
+    int rows = reading.nextWindow();
+    if (rows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
       complete(current);
     }
-    return current.windowRows;
+    return rows;
   }
 
-  /** A slice cannot end within a key, so only another plan can bound what a crash would cost. */
+  /** A slice cannot end within a key, so only another plan can bound that key's time and memory. */
   private void watchForHub(Progress current) {
-    if (current.groupWork > limits.hubWork()) {
+    if (current.cost.keyWork > limits.hubWork()
+        || current.cost.keyNanos > SliceLimits.KEY_NANOS
+        || !hasRoomForKey(current)) {
       current
           .members
           .getLast()
           .report(Hub.tooSlow(accumulation.store().name(), accumulation.table().key()));
+    }
+  }
+
+  private boolean hasRoomForKey(Progress current) {
+    long bytes = current.aggregates.bytes() + current.aggregates.recentBytes();
+    long ofKey = bytes - current.cost.bytesBeforeKey;
+    return ofKey <= SliceLimits.SMALL_KEY_BYTES
+        || (ofKey <= SliceLimits.MOST_KEY_BYTES
+            && (bytes <= current.reservedBytes
+                || reserve(current, bytes + SliceLimits.SMALL_KEY_BYTES)));
+  }
+
+  private SliceScan scan() {
+    if (scan == null) {
+      scan = scans.get();
+    }
+    return scan;
+  }
+
+  private void releaseScan() {
+    if (scan != null) {
+      scan.release();
+      scan = null;
     }
   }
 
@@ -334,13 +365,17 @@ public final class SliceAggregator implements AutoCloseable {
     double bytesPerPosition =
         (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
     double factor = 1 + (double) morePositions / current.positions;
-    long more = bytes + (long) (bytesPerPosition * morePositions) - current.reservedBytes;
-    boolean granted =
-        current.positions + morePositions <= limits.rows()
-            && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
-            && current.reservedBytes + more <= SliceLimits.MOST_BYTES
-            && reserve(more);
-    current.reservedBytes += granted ? more : 0;
+    long expected = bytes + (long) (bytesPerPosition * morePositions);
+    return current.positions + morePositions <= mostPositions
+        && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
+        && expected <= SliceLimits.MOST_BYTES
+        && reserve(current, expected);
+  }
+
+  /** Whether the slice now has so many bytes in all. */
+  private boolean reserve(Progress current, long bytes) {
+    boolean granted = reserve(bytes - current.reservedBytes);
+    current.reservedBytes = granted ? bytes : current.reservedBytes;
     return granted;
   }
 
@@ -396,6 +431,7 @@ public final class SliceAggregator implements AutoCloseable {
   }
 
   private void abandonSlice() {
+    releaseScan();
     if (slice != null) {
       slice.aggregates.close();
       room.add(-slice.reservedBytes);

@@ -7,14 +7,26 @@ import org.accrete.runtime.port.RuntimeLimits;
  * How large a {@link Slice} may become. A larger one has fewer partial aggregates for each row, but
  * they take more memory, and a crash repeats all of it.
  *
- * @param hubWork a window of keys that takes more work than this has a hub. It is a few seconds'
- *     worth, but is not timed, or a pause would have a stage given up
+ * @param hubWork a window of keys that takes more work than this has a hub, however cheap its rows
+ *     are
  */
 public record SliceLimits(long rows, long nanos, long hubWork) {
   /**
    * The clock limits only aggregating. Among hundreds of nodes, sending this takes half a minute.
    */
   static final long MOST_BYTES = 1L << 30;
+
+  /** A window of keys that takes longer has a hub. */
+  static final long KEY_NANOS = 20_000_000_000L;
+
+  /** So has one that needs more memory, whose hash tables could not grow in one short step. */
+  static final long MOST_KEY_BYTES = 256 << 20;
+
+  /** One that needs more than this must reserve it, and has a hub if it is refused. */
+  static final long SMALL_KEY_BYTES = 16 << 20;
+
+  /** A slice that has taken this long is given up. */
+  static final long OVERDUE_NANOS = 40_000_000_000L;
 
   /** As long as a young stage goes without checkpoints, so a crash costs no more than there. */
   private static final int GENERATIONS = 200;

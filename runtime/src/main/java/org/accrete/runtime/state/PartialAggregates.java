@@ -96,6 +96,11 @@ public final class PartialAggregates implements AutoCloseable {
     return counts.bytes() + (sums == null ? 0 : sums.bytes());
   }
 
+  /** What it takes besides, until {@link #forgetRows}. */
+  public long recentBytes() {
+    return recent.bytes();
+  }
+
   /** Begins to read, from the first row. No rows may be added afterwards. */
   public void beginReading() {
     recent.close();

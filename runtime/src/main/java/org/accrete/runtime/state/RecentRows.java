@@ -41,6 +41,11 @@ final class RecentRows implements AutoCloseable {
     slots = new NativeArray(scratch.memory);
   }
 
+  /** With the hash table a third full. */
+  long bytes() {
+    return size * ((long) width * Long.BYTES + 3 * Integer.BYTES);
+  }
+
   void clear() {
     first += size;
     size = 0;

@@ -1,14 +1,24 @@
 package org.accrete.runtime.state;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.accrete.core.table.HashRange;
+import org.accrete.runtime.state.SequentialPending.Mark;
 
 /**
  * Which of a partition's keys have been aggregated. Its range of hashes is cut into as many equal
  * positions as it has rows, and those are pending or stamped as a scan's rows would be.
  */
 public final class SlicePositions implements FactSource {
+  /** A rewind that undoes more slices than this finds them short. */
+  private static final int MOST_BEGINNINGS = 16;
+
   private final long size;
   private final SequentialPending pending = new SequentialPending(this);
+
+  /** Where the latest slices begin, and the generations in which they did. */
+  private final List<Mark> beginnings = new ArrayList<>();
 
   public SlicePositions(long rows) {
     size = rows;
@@ -39,6 +49,31 @@ public final class SlicePositions implements FactSource {
    */
   public boolean take(int count) {
     return pending.take(count, new long[0][]) == count && pending.takenOnlyForRestored();
+  }
+
+  /** A slice begins at the first pending position. */
+  public void beginSlice(int generation) {
+    beginnings.removeIf(each -> each.position() >= firstPending());
+    beginnings.add(new Mark(generation, firstPending()));
+    if (beginnings.size() > MOST_BEGINNINGS) {
+      beginnings.removeFirst();
+    }
+  }
+
+  /** The generation in which work began on the first pending position, if it has. */
+  public IntStream unfinishedSince() {
+    return beginnings.stream()
+        .filter(each -> each.position() == firstPending())
+        .mapToInt(Mark::generation);
+  }
+
+  public List<Mark> beginnings() {
+    return List.copyOf(beginnings);
+  }
+
+  public void restoreBeginnings(List<Mark> saved) {
+    beginnings.clear();
+    beginnings.addAll(saved);
   }
 
   /** Stamps all positions before this one. */

@@ -38,7 +38,6 @@ import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.recovery.ReplayProgress;
 import org.accrete.runtime.schedule.DeltaScheduler;
 import org.accrete.runtime.schedule.FlushPolicy;
-import org.accrete.runtime.schedule.SliceAggregator;
 import org.accrete.runtime.schedule.VectorBackoff;
 import org.accrete.runtime.spill.FlushScheduler;
 import org.accrete.runtime.spill.SpillScheduler;
@@ -87,7 +86,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final FlushScheduler flushScheduler;
   private final boolean firesInAnyOrder;
   private final DeltaScheduler deltaScheduler;
-  private final List<SliceAggregator> aggregators;
+  private final SliceAggregators slices;
   private final BatchCoalescer coalescer;
   private final boolean mergesInPasses;
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
@@ -192,7 +191,8 @@ final class EpochEvaluation implements AutoCloseable {
     byNumber = new Partition[assignment.orders.placement().size()];
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
-    aggregators = slices.beginEpoch(assignment, partitions);
+    this.slices = slices;
+    slices.beginEpoch(assignment, partitions);
     Map<Integer, KeyColumns> orderedChannels =
         assignment.fragmentedPlan.keysOfIndexesOver(
             (long) byNumber.length * limits.vectorRows() * limits.vectorRows());
@@ -252,9 +252,7 @@ final class EpochEvaluation implements AutoCloseable {
     work += fired;
     work += planNextMerge(fired, budgetRows - work);
 
-    for (SliceAggregator aggregator : aggregators) {
-      work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
-    }
+    work += mayFire ? slices.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
@@ -288,7 +286,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void makeRoom() {
-    aggregators.forEach(SliceAggregator::makeRoom);
+    slices.makeRoom();
     awaitsFlush = !flushScheduler.makeRoom();
     if (firesInAnyOrder && flushScheduler.hasFlushed()) {
       deltaScheduler.fireStoresFirst();
@@ -468,8 +466,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void updateReplayProgress() {
-    long fired =
-        deltaScheduler.fired() + aggregators.stream().mapToLong(SliceAggregator::fired).sum();
+    long fired = deltaScheduler.fired() + slices.fired();
     replay.fired(fired - firedAndReported);
     firedAndReported = fired;
   }

@@ -6,6 +6,7 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Reservation;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PipelineCounters;
@@ -19,6 +20,9 @@ import org.accrete.runtime.state.ScratchBuffers;
  * not cost it the slices that it is working on.
  */
 final class SliceAggregators implements AutoCloseable {
+  /** One may aggregate while another waits for credit. More would only take heap. */
+  private static final int MOST_OPEN = 2;
+
   private final WorkerContext context;
   private final ScratchBuffers scratch;
   private final PipelineCounters counters;
@@ -41,7 +45,7 @@ final class SliceAggregators implements AutoCloseable {
   }
 
   /** The partitions have undergone the epoch's rewind. */
-  List<SliceAggregator> beginEpoch(StageAssignment assignment, List<Partition> partitions) {
+  void beginEpoch(StageAssignment assignment, List<Partition> partitions) {
     // Operators keep arrays in the partitions that they have run in.
     if (!partitions.containsAll(owned)) {
       close();
@@ -54,7 +58,24 @@ final class SliceAggregators implements AutoCloseable {
           .forEach(each -> aggregators.add(open(each, assignment)));
     }
     aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order));
-    return List.copyOf(aggregators);
+  }
+
+  /** As {@link SliceAggregator#run}, for one aggregate after another. */
+  int run(int budgetRows, List<Partition> among, Outbox outbox) {
+    int work = 0;
+    for (int at = 0, open = 0; at < aggregators.size() && open < MOST_OPEN; at++) {
+      work += aggregators.get(at).run(budgetRows - work, among, outbox);
+      open += aggregators.get(at).isOpen() ? 1 : 0;
+    }
+    return work;
+  }
+
+  void makeRoom() {
+    aggregators.forEach(SliceAggregator::makeRoom);
+  }
+
+  long fired() {
+    return aggregators.stream().mapToLong(SliceAggregator::fired).sum();
   }
 
   long spareBytes() {
@@ -62,26 +83,24 @@ final class SliceAggregators implements AutoCloseable {
   }
 
   private SliceAggregator open(Accumulation accumulation, StageAssignment assignment) {
-    SliceAggregator aggregator =
-        new SliceAggregator(
-            accumulation,
-            assignment.orders.placement().size(),
-            (fragment, sink, window) ->
-                new OperatorChain(
-                    assignment.order.plan(),
-                    fragment,
-                    scratch.vectorRows(),
-                    sink,
-                    assignment.symbols,
-                    counters,
-                    this::chargeHeap,
-                    window),
-            scratch,
-            SliceLimits.of(context.limits()),
-            room,
-            context.scheduler()::nanos);
-    chargeHeap(aggregator.heapBytes());
-    return aggregator;
+    return new SliceAggregator(
+        accumulation,
+        assignment.orders.placement().size(),
+        (fragment, sink, window) ->
+            new OperatorChain(
+                assignment.order.plan(),
+                fragment,
+                scratch.vectorRows(),
+                sink,
+                assignment.symbols,
+                counters,
+                this::chargeHeap,
+                window),
+        scratch,
+        SliceLimits.of(context.limits()),
+        room,
+        this::chargeHeap,
+        context.scheduler()::nanos);
   }
 
   private void chargeHeap(long bytes) {

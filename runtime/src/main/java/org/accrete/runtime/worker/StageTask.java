@@ -3,6 +3,7 @@ package org.accrete.runtime.worker;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
@@ -54,6 +55,7 @@ final class StageTask implements AutoCloseable {
   private final long startedNanos;
   private StageAssignment assignment;
   private List<Integer> assigned;
+  private Set<OwnedPartition> evaluated = Set.of();
   private boolean charged;
   private @Nullable EpochEvaluation evaluation;
   private @Nullable StageFailure failure;
@@ -195,10 +197,15 @@ final class StageTask implements AutoCloseable {
     List<Rewind> rewinds = assignment.order.rewinds();
     // The lost owner of a partition may have been deep in a firing, which is now the next one.
     long interrupted = partitions.values().stream().anyMatch(each -> each.takenOver) ? 1 : 0;
-    replay.rewound(
-        rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(),
-        rewinds.getLast().point(),
-        interrupted + recovery.rewind(rewinds));
+    long pendingAgain = interrupted + recovery.rewind(rewinds);
+    // Checkpoints go on beside a slice, so its lost owner may have begun it long before the point.
+    int lostAfter =
+        partitions.values().stream()
+            .filter(each -> !evaluated.contains(each))
+            .mapToInt(each -> each.partition.beforeUnfinishedSlices())
+            .reduce(rewinds.getLast().point(), Math::min);
+    replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), lostAfter, pendingAgain);
+    evaluated = Set.copyOf(partitions.values());
     evaluation =
         new EpochEvaluation(
             context,

@@ -32,6 +32,7 @@ import org.accrete.core.table.TableImage;
 final class FakeTables {
   private final Map<Part, byte[]> files = new HashMap<>();
   private final Map<Long, List<Part>> partsByTable = new HashMap<>();
+  private final Map<Integer, Integer> writes = new HashMap<>();
   private long nextTable = 1;
 
   /** Gives the first of so many new tables' ids. */
@@ -40,7 +41,12 @@ final class FakeTables {
     return nextTable - count;
   }
 
+  int writesOf(int partition) {
+    return writes.getOrDefault(partition, 0);
+  }
+
   void write(Part part, MemorySegment bytes) {
+    writes.merge(part.partition(), 1, Integer::sum);
     files.put(part, bytes.toArray(ValueLayout.JAVA_BYTE));
   }
 

@@ -47,7 +47,7 @@ class ScanWindowTest {
     Table table =
         new Table(
             1, schema.types(), new Route.Hashed(schema.key()), schema.key(), Statistics.EMPTY);
-    ScanWindow window = new ScanWindow(table, List.of(1), VECTOR_ROWS);
+    ScanWindow window = new ScanWindow(table, List.of(1), VECTOR_ROWS, _ -> {});
     int scanned = 0;
     try (TableImage run = TableImage.sorted(unsorted, schema, RowMerge.SET, context)) {
       window.open(RunList.of(List.of(run.open(context.symbols()))), HashRange.ALL);

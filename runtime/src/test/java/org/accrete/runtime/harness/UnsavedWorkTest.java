@@ -1,0 +1,204 @@
+package org.accrete.runtime.harness;
+
+import static java.util.stream.Collectors.joining;
+import static org.accrete.runtime.harness.PlannedQuery.PARTITIONS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.runtime.harness.FakeCoordinators.Rewound;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageProgress.NodeLoad;
+import org.accrete.runtime.port.StageProgress.Phase;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bounds on slices and seals, which no checkpoint saves. Times are the fake cluster's. */
+final class UnsavedWorkTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final PlannerThresholds IN_SLICES =
+      new PlannerThresholds(
+          0, 100_000, 0, 0, 100_000, PlannerThresholds.DEFAULT.maxRequiredRatio());
+  private static final Predicate<StageProgress> HAS_HUB =
+      seen -> seen.hubs().stream().anyMatch(Hub::isTooSlow);
+
+  private EngineCluster cluster = cluster(3, 64);
+  private boolean wasTroubled;
+
+  @Test
+  void aKeyOfFewButSlowRowsIsAHub() {
+    countPairs(1, 200, () -> assertTrue(runUntil(HAS_HUB, SECOND / 4)));
+  }
+
+  @Test
+  void aPauseMakesNoHub() {
+    countPairs(
+        1,
+        200,
+        () -> {
+          cluster.delay(100 * SECOND);
+          assertFalse(runUntil(HAS_HUB, SECOND / 100));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyIsAHubIfItsMemoryIsRefused(boolean isShort) {
+    cluster = cluster(1, 1024);
+    countPairs(
+        1,
+        800,
+        () -> {
+          cluster.nodes().forEach(node -> node.memory.isShort = isShort);
+          assertEquals(isShort, runUntil(HAS_HUB, SECOND / 100));
+        });
+  }
+
+  @Test
+  void aSliceWhoseLastKeysAreSlowIsCutSmaller() {
+    cluster = cluster(1, 64);
+    countPairs(
+        4_000,
+        8,
+        () -> {
+          assertTrue(runUntil(seen -> seen.joined() > 4_000 * 64 * 9 / 10, SECOND / 200));
+          long rows = 4_000 * 8 + 50;
+          assertEquals(rows, progress().pending());
+          long slowFrom = cluster.nanos();
+          runUntil(seen -> seen.pending() < rows, SECOND);
+          // Forty seconds until it is given up, and twenty for the next slice.
+          assertTrue(secondsSince(slowFrom) <= 65, secondsSince(slowFrom) + " s");
+        });
+  }
+
+  @Test
+  void aLostSliceCountsAsRedoing() {
+    countPairs(
+        1,
+        250,
+        () -> {
+          long begun = cluster.nanos();
+          assertTrue(runUntil(_ -> secondsSince(begun) >= 15, SECOND / 10));
+          cluster.crash(
+              Collections.max(progress().nodes(), Comparator.comparing(NodeLoad::joined)).node());
+          long crashed = cluster.nanos();
+          assertTrue(runUntil(seen -> seen.epoch() == 2 && !seen.redoing(), SECOND / 10));
+          assertTrue(secondsSince(crashed) >= 14, secondsSince(crashed) + " s");
+        });
+  }
+
+  @Test
+  void aggregatesOfOneStageTakeTurnsOnTheHeap() {
+    cluster = cluster(1, 1024);
+    cluster.heapBytes = 12 << 20;
+    cluster.reboot(Names.node(0));
+    String text =
+        """
+        .pragma "disable-passes" "inline-relations"
+        .decl row(a: number, b: number, c: number, d: number, e: number, x: float)
+        row(a, a % 3, a % 5, a % 7, a % 11, to_float(a)) :- a = range(0, 1001).
+        """
+            + repeated(
+                24,
+                ".decl m#(m: float) .output m# m#(m) :- m = mean x + #.0 : { row(_, _, _, _, _, x)"
+                    + " }.");
+    String answer =
+        new PlannedQuery(cluster).run(Compiler.compile("means.dl", text), IN_SLICES, _ -> {});
+    assertEquals(
+        IntStream.range(0, 24)
+            .mapToObj(i -> "m" + i + "(" + (500 + i) + ")\n")
+            .sorted()
+            .collect(joining()),
+        answer.replace(".0)", ")"));
+  }
+
+  @Test
+  void aCrashKeepsThePartsThatWereSealed() {
+    String text = repeated(10, ".decl r#(a: number) .output r# r#(a) :- a = range(#, 1000).");
+    new PlannedQuery(cluster)
+        .run(
+            Compiler.compile("parts.dl", text),
+            IN_SLICES,
+            _ -> {
+              assertTrue(
+                  runUntil(
+                      seen -> seen.phase() == Phase.SEALING && cluster.tables.writesOf(1) >= 8, 0));
+              cluster.crash(Names.node(1));
+            });
+    ExpectedFailure.of(
+        "bugs/crash-repeats-a-seal.md",
+        "parts were built again",
+        () -> assertEquals(10, cluster.tables.writesOf(1), "parts were built again"));
+  }
+
+  /** The trouble begins with the join. Fifty further haloes have no pair that counts. */
+  private void countPairs(int haloes, int members, Runnable trouble) {
+    String text =
+        """
+        .pragma "disable-passes" "inline-relations"
+        .decl member(halo: number, id: number)
+        .decl pairs(n: number) .output pairs
+        member(h + 3, a) :- h = range(0, %d), a = range(0, %d).
+        member(h, 1) :- h = range(-50, 0).
+        pairs(n) :- n = count : { member(h, a), member(h, b), a * b != 1 }.
+        """
+            .formatted(haloes, members);
+    String answer =
+        new PlannedQuery(cluster)
+            .run(
+                Compiler.compile("pairs.dl", text),
+                IN_SLICES,
+                _ -> {
+                  if (!wasTroubled && runUntil(seen -> seen.joined() > 0, SECOND / 10)) {
+                    wasTroubled = true;
+                    trouble.run();
+                  }
+                });
+    assertTrue(wasTroubled);
+    assertEquals("pairs(" + haloes * (members * members - 1) + ")\n", answer);
+  }
+
+  /** Each step takes so much longer. Says false if the stage ends first. */
+  private boolean runUntil(Predicate<StageProgress> condition, long stepNanos) {
+    while (cluster.coordinators.events.stream().allMatch(Rewound.class::isInstance)) {
+      if (cluster.progress().filter(condition).isPresent()) {
+        return true;
+      }
+      cluster.delay(stepNanos);
+      cluster.tick();
+    }
+    return false;
+  }
+
+  private StageProgress progress() {
+    return cluster.progress().orElseThrow();
+  }
+
+  private double secondsSince(long nanos) {
+    return (double) (cluster.nanos() - nanos) / SECOND;
+  }
+
+  private static String repeated(int times, String line) {
+    return IntStream.range(0, times)
+        .mapToObj(i -> line.replace("#", Integer.toString(i)))
+        .collect(joining("\n"));
+  }
+
+  private static EngineCluster cluster(int nodes, int vectorRows) {
+    RuntimeLimits limits =
+        new RuntimeLimits(
+            vectorRows, 4 * vectorRows, 1 << 20, 4, 1024, 1 << 18, SECOND / 10, SECOND, 1L << 30);
+    return new EngineCluster(nodes, 1, PARTITIONS, limits, (_, _, _, _) -> List.of());
+  }
+}
