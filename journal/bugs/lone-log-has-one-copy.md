@@ -9,9 +9,9 @@ The loss of later decisions was a stated limit. A tester of `7143d708` showed th
 **Fix.** A lone coordinator mirrors its segments and its snapshot, each second and when it stops (`LogMirror`). A start mends the log from the mirror, and `recover` reads both. So damage to any one file loses nothing, and needs no operator.
 `recover` now also says that a rewritten relation is lost with the decisions after a log's end.
 
-**Fixes that would not do.** Correcting one bit against the checksum mends only that example. Skipping the bad entry leaves a state that no leader made.
+**Fixes that would not do.** The first mirror mended only files that still existed, as a tester showed by deleting one. Correcting one bit against the checksum mends only that example. Skipping the bad entry leaves a state that no leader made.
 
-**What stays open.** An entry is still lost if it is damaged in both copies, or in the only one within a second of a crash. Any recovery from a log that lacks a merge still loses that relation, although its rows are on the disks.
+**What stays open.** A file whose reads fail is waited for, and not mended until the operator moves it away. An entry is still lost if it is damaged in both copies, or in the only one within a second of a crash. Any recovery from a log that lacks a merge still loses that relation, although its rows are on the disks.
 Keeping them would take tables that say what they replace.
 
 **Cost.** A lone coordinator's log takes twice the space, which counts towards `--disk`.

@@ -183,7 +183,12 @@ record LogFolder(Path root, Path group) {
         Files.notExists(snapshots())
             ? displacedSnapshots().stream().findFirst().orElse(snapshots())
             : snapshots();
-    return LogFiles.list(folder).stream()
+    return newestFirst(LogFiles.list(folder));
+  }
+
+  /** Leaves out the files that are no snapshots. */
+  static List<Path> newestFirst(List<Path> files) {
+    return files.stream()
         .filter(file ->
             SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches())
         .sorted(

@@ -5,12 +5,17 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.accrete.server.process.ChecksummedFile;
+import org.accrete.server.process.FolderListing;
 import org.apache.ratis.util.FileUtils;
 
 /**
@@ -21,6 +26,8 @@ import org.apache.ratis.util.FileUtils;
  * are not synced, and are checked when they are needed.
  */
 final class LogMirror {
+  private static final Pattern SEGMENT = Pattern.compile("of-segment\\.([0-9]{1,18})");
+  private static final Pattern SNAPSHOT = Pattern.compile("of-(snapshot.*)");
   private static final long PERIOD_NANOS = 1_000_000_000;
 
   /** The copies never take the last of a disk. */
@@ -57,10 +64,49 @@ final class LogMirror {
     }
   }
 
+  /** The log's segments in order, with those of which only the copy is left. */
+  List<SegmentFile> segments() throws IOException {
+    TreeMap<Long, SegmentFile> byFirst = new TreeMap<>();
+    folder.segmentFiles().forEach(file -> byFirst.put(file.first(), file));
+    List<Long> missing =
+        FolderListing.matching(copies, SEGMENT).stream()
+            .map(name -> Long.valueOf(name.group(1)))
+            .filter(first -> !byFirst.containsKey(first))
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    List<SegmentFile> files = new ArrayList<>(folder.segmentFiles());
+    for (long first : missing) {
+      SegmentFile file = named("log_inprogress_" + first);
+      if (byFirst.higherKey(first) != null) {
+        file = named("log_" + first + "-" + (file.parse(read(file), _ -> {}).next() - 1));
+      }
+      byFirst.put(first, file);
+      files.add(file);
+    }
+    files.sort(Comparator.comparingLong(SegmentFile::first));
+    return files;
+  }
+
+  /** The same for its snapshots, newest first. */
+  List<Path> snapshots() throws IOException {
+    List<Path> own = folder.snapshotFiles();
+    return !own.isEmpty()
+        ? own
+        : LogFolder.newestFirst(
+            FolderListing.matching(copies, SNAPSHOT).stream()
+                .map(name -> folder.snapshots().resolve(name.group(1)))
+                .toList());
+  }
+
   /** The segment's bytes, mended from the copy if that has more good entries. */
   byte[] read(SegmentFile segment) throws IOException {
     byte[] own = LogFiles.read(segment.path());
-    byte[] copy = LogFiles.read(copyOf(segment));
+    byte[] copy;
+    try {
+      copy = LogFiles.read(copyOf(segment));
+    } catch (IOException unreadable) {
+      return own;
+    }
     SegmentFile.Prefix good = segment.parse(copy, _ -> {});
     if (copy.length == 0 || good.next() <= segment.parse(own, _ -> {}).next()) {
       return own;
@@ -72,7 +118,7 @@ final class LogMirror {
 
   /** The snapshot itself, or else its copy. Nothing, if neither is intact. */
   Optional<Path> intact(Path snapshot) throws IOException {
-    if (ChecksummedFile.isIntact(snapshot)) {
+    if (!Files.notExists(snapshot) && ChecksummedFile.isIntact(snapshot)) {
       return Optional.of(snapshot);
     }
     Path copy = copyOf(snapshot);
@@ -86,14 +132,14 @@ final class LogMirror {
     if (Files.notExists(copies)) {
       return;
     }
-    for (Path snapshot : folder.snapshotFiles()) {
+    for (Path snapshot : snapshots()) {
       Optional<Path> copy = intact(snapshot).filter(file -> !file.equals(snapshot));
       if (copy.isPresent()) {
         LogFiles.sync(copy.get());
         Files.move(copy.get(), snapshot, StandardCopyOption.ATOMIC_MOVE);
       }
     }
-    for (SegmentFile segment : folder.segmentFiles()) {
+    for (SegmentFile segment : segments()) {
       byte[] mended = read(segment);
       if (!Arrays.equals(mended, LogFiles.read(segment.path()))) {
         LogFiles.replace(segment.path(), mended);
@@ -140,6 +186,10 @@ final class LogMirror {
       copy.seek(from);
       copy.write(bytes, from, end - from);
     }
+  }
+
+  private SegmentFile named(String name) {
+    return SegmentFile.named(folder.segments().resolve(name)).orElseThrow();
   }
 
   private boolean hasRoomFor(Path file) throws IOException {

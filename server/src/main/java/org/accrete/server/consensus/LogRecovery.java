@@ -134,7 +134,7 @@ final class LogRecovery {
   /** Finds the newest good snapshot, and returns the damaged ones that are newer. */
   private List<Path> readSnapshots() throws IOException {
     List<Path> damaged = new ArrayList<>();
-    for (Path file : folder.snapshotFiles()) {
+    for (Path file : new LogMirror(folder).snapshots()) {
       if (snapshot.isPresent()) {
         obsolete.add(file);
         continue;
@@ -152,7 +152,7 @@ final class LogRecovery {
 
   private void readSegments() throws IOException {
     next = snapshotIndex + 1;
-    for (SegmentFile file : folder.segmentFiles()) {
+    for (SegmentFile file : new LogMirror(folder).segments()) {
       if (file.last() <= snapshotIndex) {
         obsolete.add(file.path());
       } else if (loss.isEmpty() && (usable.isEmpty() ? file.first() <= next : follows(file))) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that cannot be read, or were left half written. Nothing that was committed may be lost. */
@@ -265,8 +266,9 @@ class LogRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"log_inprogress_", "snapshot."})
-  void theOnlyCoordinatorMendsAnyOneFileFromItsMirror(String name) throws IOException {
+  @CsvSource({"log_inprogress_,false", "snapshot.,false", "log_inprogress_,true", "snapshot.,true"})
+  void theOnlyCoordinatorMendsAnyOneFileFromItsMirror(String name, boolean deleted)
+      throws IOException {
     try (TestCoordinators group = new TestCoordinators(root, 1)) {
       List<String> entries = List.of("first", "last");
       entries.forEach(group::commit);
@@ -275,6 +277,9 @@ class LogRecoveryTest {
           group.files(0, name).getFirst(),
           "rot".repeat(30).getBytes(UTF_8),
           StandardOpenOption.WRITE);
+      if (deleted) {
+        Files.delete(group.files(0, name).getFirst());
+      }
 
       TestCoordinators.Entries read = new TestCoordinators.Entries(() -> {});
       assertEquals(Optional.empty(), SurvivingLog.replay(group.folder(0), read).damage());
