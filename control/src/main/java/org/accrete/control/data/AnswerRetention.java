@@ -47,12 +47,12 @@ public final class AnswerRetention {
     this.state = workingState.state();
   }
 
-  /** Notes that a query's status has been given to this client, or else to a node. */
-  public void reported(long query, Optional<Caller> client) {
+  /** Notes that a query's status has been given to this client. */
+  public void reported(long query, Caller client) {
     state
         .find(QueryOutcome.class, query)
         .filter(outcome -> isCheap(outcome) && !isExpendable(outcome))
-        .filter(outcome -> client.stream().allMatch(to -> to.analyst().equals(owner(outcome))))
+        .filter(outcome -> client.analyst().equals(owner(outcome)))
         .ifPresent(_ -> {
           unloggedReports.put(query, workingState.millis());
           unloggedBytes += state.queryBytes(query);

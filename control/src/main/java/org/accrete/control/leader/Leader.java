@@ -202,7 +202,8 @@ public final class Leader {
       Optional<LeaderReply> ready = reply.poll();
       ready.ifPresent(_ -> requireRightFolders(call));
       if (ready.isPresent() && request instanceof LeaderRequest.Await await) {
-        catalogueGc.retention().reported(await.query(), call.origin().map(Origin::caller));
+        call.origin()
+            .ifPresent(origin -> catalogueGc.retention().reported(await.query(), origin.caller()));
       }
       return ready;
     };

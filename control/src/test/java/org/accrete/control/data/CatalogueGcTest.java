@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
@@ -131,7 +130,7 @@ class CatalogueGcTest {
   }
 
   private void tell(String analyst, long query) {
-    catalogueGc.retention().reported(query, Optional.of(new Caller(analyst, false)));
+    catalogueGc.retention().reported(query, new Caller(analyst, false));
   }
 
   private List<Long> completeUnseen(String analyst, int count, Duration took) {

@@ -9,11 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.ControlMessage;
@@ -35,6 +37,8 @@ import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** However an analyst makes the replicated state large, it stays within its budgets. */
 class StateSizeTest extends QueryScenario {
@@ -188,15 +192,17 @@ class StateSizeTest extends QueryScenario {
     assertTrue(cluster.state().view().isLive(small.id()));
   }
 
-  @Test
-  void costlyAnswersAreKeptAndFurtherQueriesAreRefused() {
+  /** The fixture asks for each status in nobody's name, as a node does for a profile. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 11_000})
+  void unseenOrCostlyAnswersAreKeptAndFurtherQueriesAreRefused(int millis) {
     String program = ONE + "//" + "x".repeat(900_000);
     List<Long> queries = new ArrayList<>();
     while (queries.size() < 60
         && cluster.ask(new LeaderRequest.Submit(ADA, request(program)), LeaderReply.class)
             instanceof LeaderReply.Queries accepted) {
       queries.add(accepted.statuses().getFirst().id());
-      cluster.pass(11_000);
+      cluster.pass(millis);
       finish(queries.getLast());
       cluster.pass(2_000);
     }
@@ -257,6 +263,8 @@ class StateSizeTest extends QueryScenario {
     for (; bytes < cluster.state().view().catalogueBytes() * share; queries++) {
       long query = submit(ADA, request(ONE + "//" + "x".repeat(900_000)));
       finish(query);
+      var _ = cluster.deliver(new LeaderRequest.Await(query, 0), Optional.of(Origin.of(ADA, 1)));
+      cluster.pass(300);
       bytes += cluster.state().queryBytes(query);
     }
     return queries;
