@@ -11,6 +11,8 @@ Two forms could mean either, and are refused: `pi = abs(a)` in a rule that uses 
 
 Reserving the name was simpler, but would have broken rules over `pair(pi, pj)`. So `f(2 * pi) :- angle(_, pi)` still binds a variable.
 
-**Cost.** A rule that defined a float variable by `x * y = pi` now tests the constant.
+A tester of the first fix found that it silently emptied `?- ..., pi = abs(z - w).`, and the count of `abs(z - w) = pi, pi < 2`. A question's column now counts as a use, and `x = pi` is refused if `pi` also stands alone in the head or an inequality.
+
+**Cost.** A rule that defined a float variable by `x * y = pi`, and only calculates with it or shows it, now tests the constant.
 
 **Test.** The last two tests of `ConditionalsTest`.

@@ -28,6 +28,9 @@ final class PiSubstitution extends ClauseRewriter {
   /** The equations that have it as a whole side. */
   private final List<Formula.Comparison> equations = new ArrayList<>();
 
+  /** Whether it is a whole argument of a head, or a whole side of an inequality. */
+  private boolean isUsedAlone;
+
   private PiSubstitution() {}
 
   static Statement apply(Statement statement, Declarations declarations, ExpansionBudget budget) {
@@ -47,25 +50,24 @@ final class PiSubstitution extends ClauseRewriter {
 
   /** For a statement that is valid either way. */
   private boolean nameAVariable(Statement statement) {
+    boolean isShown =
+        statement instanceof Statement.Query
+            || (statement instanceof Statement.Assertion(Token message, _)
+                && message.text().contains("{" + NAME + "}"));
     if (!columns.isEmpty()) {
-      boolean isShown =
-          statement instanceof Statement.Query
-              || (statement instanceof Statement.Assertion(Token message, _)
-                  && message.text().contains("{" + NAME + "}"));
       if (mentions.size() == 1 && !isShown) {
         throw ambiguous(columns.getFirst());
       }
       return true;
-    } else if (mentions.size() == equations.size()) {
+    }
+    boolean isOnTheLeft = equations.stream().anyMatch(each -> mentions.contains(each.left()));
+    if (mentions.size() == equations.size() && !(isShown && isOnTheLeft)) {
       return false;
     } else if (equations.stream()
         .anyMatch(each -> isNumeral(each.left()) && isNumeral(each.right()))) {
       return true;
-    }
-    for (Formula.Comparison equation : equations) {
-      if (mentions.contains(equation.left())) {
-        throw ambiguous(equation.left());
-      }
+    } else if (isOnTheLeft || (isUsedAlone && !equations.isEmpty())) {
+      throw ambiguous(mentions.getFirst());
     }
     return false;
   }
@@ -100,7 +102,9 @@ final class PiSubstitution extends ClauseRewriter {
 
   @Override
   protected Formula.Atom atom(Formula.Atom atom, boolean isHead) {
-    if (!isHead) {
+    if (isHead) {
+      isUsedAlone |= atom.arguments().stream().anyMatch(mentions::contains);
+    } else {
       atom.arguments().stream().filter(mentions::contains).forEach(columns::add);
     }
     return atom;
@@ -108,9 +112,12 @@ final class PiSubstitution extends ClauseRewriter {
 
   @Override
   protected Formula comparison(Formula.Comparison comparison) {
-    if (comparison.operator() == ScalarOperator.EQUAL
-        && (mentions.contains(comparison.left()) || mentions.contains(comparison.right()))) {
-      equations.add(comparison);
+    if (mentions.contains(comparison.left()) || mentions.contains(comparison.right())) {
+      if (comparison.operator() == ScalarOperator.EQUAL) {
+        equations.add(comparison);
+      } else {
+        isUsedAlone = true;
+      }
     }
     return comparison;
   }

@@ -71,7 +71,7 @@ final class ConditionalsTest {
       textBlock =
           """
           angle(i, _a), abs(_a) = pi, turn = 2 * pi | 2,6.283185307179586
-          angle(i, _a), pi = _a | 2
+          pi = 3.14 | 3.14
           angle(i, _a), !(_a != pi) | 2
           angle(i, _a), _a = pi, !angle(1, pi) | 2
           angle(i, _), !angle(i, pi) | 1
@@ -95,6 +95,9 @@ final class ConditionalsTest {
   void aRuleThatCouldMeanEitherPiIsRefused() {
     assertRefused("`pi` could be the constant", "e(i, 2 * pi) :- e(i, a), pi = abs(a).");
     assertRefused("`pi` could be the constant", "e(i, 0) :- e(i, pi).");
+    assertRefused("`pi` could be the constant", "?- e(i, _z), pi = abs(_z).");
+    assertRefused("`pi` could be the constant", "?- n = count : { e(_, z), -z = pi, pi < 2 }.");
+    assertRefused("`pi` could be the constant", "e(i, pi) :- e(i, z), abs(z) = pi.");
   }
 
   private static void assertRefused(String reason, String rule) {
