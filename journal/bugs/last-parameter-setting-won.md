@@ -9,6 +9,8 @@
 **Fix.** The query's options override the main file, which overrides included files. Settings of equal rank that disagree are refused. Only in the shell does a later one replace an earlier one.
 Parameters are still not local to a component, which would change what `--param` means. The manual now says so.
 
-**Cost.** A file that sets a parameter twice, as one written by the shell may, must lose a line.
+A tester of the first fix found that it refused the file that the shell writes, and `--param` on a recorded program that had one. The shell now writes only the last setting, and a later option wins.
+
+**Cost.** A file that sets a parameter twice must lose a line.
 
 **Test.** `ParameterSettingsTest`.

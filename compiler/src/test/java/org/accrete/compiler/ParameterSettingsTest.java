@@ -3,6 +3,7 @@ package org.accrete.compiler;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.accrete.compiler.expand.SupersededSettings;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.SourceText;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,16 @@ final class ParameterSettingsTest {
   void theShellTakesTheLatest() {
     assertEquals(
         "3", value(setIn(SourceText.SHELL_SESSION, 2) + setIn(SourceText.SHELL_SESSION, 3)));
+  }
+
+  @Test
+  void aLaterOptionOverridesTheOneThatARecordedProgramHas() {
+    assertEquals("3", value(setIn(SourceText.PARAMETERS, 2) + setIn(SourceText.PARAMETERS, 3)));
+  }
+
+  @Test
+  void aSessionIsWrittenWithItsLastSettings() {
+    assertEquals("3", value(SupersededSettings.remove(".param k = -2 .param k = 7\n.param k = 3")));
   }
 
   private static String setIn(String file, int value) {

@@ -40,7 +40,7 @@ final class ParameterSubstitution extends ClauseRewriter {
     written.stream().filter(each -> each.type().isPresent()).forEach(substitution::declare);
     written.stream()
         .filter(each -> each.type().isEmpty())
-        .sorted(Comparator.comparingInt(ParameterSubstitution::rank).reversed())
+        .sorted(Comparator.comparingLong(ParameterSubstitution::rank).reversed())
         .forEach(substitution::set);
     List<Statement> substituted = new ArrayList<>(substitution.parameters.values());
     for (Statement statement : statements) {
@@ -121,12 +121,12 @@ final class ParameterSubstitution extends ClauseRewriter {
     }
   }
 
-  /** In the shell, each setting replaces those before it. */
-  private static int rank(Statement.Parameter setting) {
+  /** Among options and in the shell, each setting replaces those before it. */
+  private static long rank(Statement.Parameter setting) {
     SourceSpan span = setting.name().span();
     return switch (span.position().file()) {
-      case SourceText.PARAMETERS -> Integer.MAX_VALUE;
-      case SourceText.SHELL_SESSION, SourceText.SHELL_ENTRY -> 2 + span.start();
+      case SourceText.PARAMETERS -> (1L << 32) + span.start();
+      case SourceText.SHELL_SESSION, SourceText.SHELL_ENTRY -> 2L + span.start();
       case String file -> file.equals(span.source().mainFile()) ? 1 : 0;
     };
   }

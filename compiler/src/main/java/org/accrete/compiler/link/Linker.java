@@ -70,7 +70,7 @@ public final class Linker {
                 ".param %s = %s"
                     .formatted(name("parameters", key), constant(key, value, statements))));
     return whole
-        + section("<parameters>", parameters)
+        + section(SourceText.PARAMETERS, parameters)
         + section(
             "<outputs>",
             options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())

@@ -26,6 +26,7 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.Schema;
+import org.accrete.compiler.expand.SupersededSettings;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 final class ShellSession {
   static final Map<String, String> COMMANDS = commands();
 
-  private static final String FILE = "<input>";
+  private static final String FILE = SourceText.SHELL_ENTRY;
   private static final String KEEP_CHECKS = "\n.pragma \"check\" \"stored-inputs\"\n";
   private static final String ANSWER = Statement.Query.relation(1);
 
@@ -245,7 +246,7 @@ final class ShellSession {
       case "\\write" ->
           Files.writeString(
               Path.of(require(name, arguments, "\\S+").getFirst()),
-              String.join("\n", entries) + "\n",
+              SupersededSettings.remove(String.join("\n", entries)) + "\n",
               UTF_8);
       default -> throw CommandFailure.badInput("there is no command " + name + ". See \\help.");
     }
@@ -293,7 +294,7 @@ final class ShellSession {
    */
   private ProgramFile program(String entry, List<String> only) {
     String text = String.join("\n", entries) + KEEP_CHECKS + SourceText.lineMarker(FILE, 1) + entry;
-    return new ProgramFile(new ProgramText("<session>", text))
+    return new ProgramFile(new ProgramText(SourceText.SHELL_SESSION, text))
         .with(new LinkOptions(Map.of(), only, Set.of(), datasets, Map.of()), this::stored);
   }
 
