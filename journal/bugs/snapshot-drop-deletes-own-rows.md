@@ -13,11 +13,14 @@ tells the rows apart, so the change is refused. Once the record of a run is dele
 
 **Old records.** Refusing every old data set would have cost all users a reload. `UnrecordedOrigins` takes a relation to be the run's only if four things agree:
 its name, its exact columns, the commits that changed it, and its number of rows against the record's counts. If only some agree, changes of snapshots are refused until
-the owner decides. One case remains that no evidence separates. In an old backup, or a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
+the owner decides. One case remains that no evidence separates. In a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
 with the run's name, columns and exact number of rows then passes for the run's. The count is only a bound for `header` and AREPO's `star`, and is unknown for snapshots that were recorded without their files.
 
 **A fix that failed.** At first a relation was the user's if neither its commits nor its count agreed. A tester showed that one row appended to `position` under 0.2.0
 spoils both, so later snapshots were left out of it in silence. Such a relation is now in doubt if it has ever grown (`UnrecordedOriginsTest`).
+
+In an old backup the count alone decided at first, and a tester lost the rows of a corrected `velocity`. Such relations are now `PROBABLY_SIMULATED`, and lose
+snapshots only once a tag keeps their rows.
 
 **Cost.** An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
 

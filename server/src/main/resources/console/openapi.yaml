@@ -720,7 +720,7 @@ components:
               saved: {type: boolean, description: Whether it has a recipe}
               stale: {type: boolean, description: Whether something that it was made from has changed since}
               stale_reason: {type: [string, "null"]}
-              origin: {enum: [loaded, simulated, saved, simulated_and_loaded, saved_and_loaded, perhaps_simulated, perhaps_saved, saved_and_perhaps_loaded, unrecorded], description: "Where its rows came from. The last four are for what an earlier release stored"}
+              origin: {enum: [loaded, simulated, saved, simulated_and_loaded, saved_and_loaded, probably_simulated, perhaps_simulated, perhaps_saved, saved_and_perhaps_loaded, unrecorded], description: "Where its rows came from. The last five are for what an earlier release stored"}
               clustered_by: {type: array, items: {type: string}, description: The columns by which it is its own index. It is empty while the relation waits to be clustered}
               segments: {type: integer, description: How many tables hold it. An append adds one and compaction merges them}
               lost: {type: boolean, description: Whether a part of it is on no node that is up}

@@ -111,6 +111,7 @@ record Removals(Catalogue state, DatasetManager datasets) {
   /** A snapshot's new files may lack a field that its old ones had. */
   private LoadRequest removing(DatasetEntry dataset, LoadRequest load, Removal removal) {
     dataset.relations().forEach(each -> requireUnmixed(dataset, each));
+    requireDoubtfulRowsKept(dataset);
     List<StoredRelation> losing =
         dataset.relations().stream().filter(each -> columnOf(each).isPresent()).toList();
     Map<String, RelationSchema> changed = new LinkedHashMap<>();
@@ -129,8 +130,23 @@ record Removals(Catalogue state, DatasetManager datasets) {
 
   /** A saved relation becomes stale instead, and a loaded one stays as it is. */
   private static Optional<SnapshotColumn> columnOf(StoredRelation relation) {
-    return SnapshotColumn.of(relation.schema())
-        .filter(_ -> relation.origin() == RowOrigin.SIMULATED);
+    return SnapshotColumn.of(relation.schema()).filter(_ -> relation.origin().losesSnapshots());
+  }
+
+  private void requireDoubtfulRowsKept(DatasetEntry dataset) {
+    long tagged =
+        state.tagsOf(dataset.name()).stream().mapToLong(DatasetEntry::version).max().orElse(-1);
+    List<String> doubtful =
+        dataset.relations().stream()
+            .filter(
+                each -> each.origin() == RowOrigin.PROBABLY_SIMULATED && each.version() > tagged)
+            .map(StoredRelation::name)
+            .toList();
+    if (!doubtful.isEmpty()) {
+      throw Refusal.badRequest(
+          "an earlier release's backup does not say whether you had replaced any of %s with rows of your own. Append an empty file to each that is yours. Then run `accrete tag %s before`, which keeps the present rows, and repeat this"
+              .formatted(String.join(", ", doubtful), dataset.name()));
+    }
   }
 
   private static void requireUnmixed(DatasetEntry dataset, StoredRelation relation) {

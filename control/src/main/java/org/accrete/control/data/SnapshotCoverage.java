@@ -10,7 +10,6 @@ import org.accrete.control.data.DatasetManager.Addition;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetEntry.StoredRelation;
-import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.FieldPattern;
 import org.accrete.core.simulation.SimulationRecord;
 
@@ -38,7 +37,7 @@ record SnapshotCoverage(Catalogue state, DatasetEntry dataset, LoadRequest load)
     for (StoredRelation stored : dataset.relations()) {
       takesRows.put(
           stored.name(), stored.origin().followsSimulation() || added.describes(stored.name()));
-      if (stored.origin() == RowOrigin.SIMULATED
+      if (stored.origin().losesSnapshots()
           && state.rows(stored) > 0
           && !brought.containsKey(stored.name())
           && mayHaveRows(stored.name(), added, brought.getOrDefault(FieldPattern.GROUPS, 1L))) {

@@ -46,6 +46,16 @@ record UnrecordedOrigins(Catalogue state, DatasetEntry dataset) {
         .or(() -> saved.map(_ -> RowOrigin.PERHAPS_SAVED));
   }
 
+  /** A backup has no commits, and a user's corrected copy of a relation has the run's count. */
+  Optional<RowOrigin> ofRestored(StoredRelation relation) {
+    boolean mayBeUsers =
+        state.rows(relation) > 0
+            && dataset.simulation().filter(run -> run.describes(relation.name())).isEmpty();
+    return of(relation)
+        .map(origin ->
+            origin == RowOrigin.SIMULATED && mayBeUsers ? RowOrigin.PROBABLY_SIMULATED : origin);
+  }
+
   /** Its origin once the owner has said that the data set, perhaps a saved copy, holds the run. */
   RowOrigin onceStated(StoredRelation relation) {
     boolean isSaved = relation.origin() == RowOrigin.SAVED;

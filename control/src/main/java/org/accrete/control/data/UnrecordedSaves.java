@@ -35,7 +35,11 @@ import org.accrete.core.rows.RowOrigin;
  */
 final class UnrecordedSaves {
   private static final Set<RowOrigin> IN_DOUBT =
-      Set.of(RowOrigin.PERHAPS_SAVED, RowOrigin.PERHAPS_SIMULATED, RowOrigin.UNRECORDED);
+      Set.of(
+          RowOrigin.PERHAPS_SAVED,
+          RowOrigin.PERHAPS_SIMULATED,
+          RowOrigin.PROBABLY_SIMULATED,
+          RowOrigin.UNRECORDED);
 
   private UnrecordedSaves() {}
 

@@ -5,7 +5,8 @@ import org.accrete.core.wire.Tag;
 
 /**
  * Where the rows of a stored relation came from. This alone decides what may delete them: a refresh
- * replaces only what is {@link #SAVED}, and a change of snapshots only what is {@link #SIMULATED}.
+ * replaces only what is {@link #SAVED}, and a change of snapshots only what {@link
+ * #losesSnapshots}.
  */
 public enum RowOrigin {
   /** All were loaded, and not from a simulation's snapshots. */
@@ -34,17 +35,25 @@ public enum RowOrigin {
   SAVED_AND_PERHAPS_LOADED,
   /** An earlier release stored them, and its folder or backup says nothing of them. */
   @Tag(9)
-  UNRECORDED;
+  UNRECORDED,
+  /** All that an earlier release's backup shows of them fits the simulation. */
+  @Tag(10)
+  PROBABLY_SIMULATED;
+
+  /** Whether the relation loses the rows of snapshots that are dropped or replaced. */
+  public boolean losesSnapshots() {
+    return this == SIMULATED || this == PROBABLY_SIMULATED;
+  }
 
   /** Whether the relation gains the rows of further snapshots. */
   public boolean followsSimulation() {
-    return this == SIMULATED || this == SIMULATED_AND_LOADED || this == PERHAPS_SIMULATED;
+    return losesSnapshots() || this == SIMULATED_AND_LOADED || this == PERHAPS_SIMULATED;
   }
 
   /** The origin once rows that are not a simulation's have been appended. */
   public RowOrigin afterAppend(boolean hadRows) {
     return switch (this) {
-      case SIMULATED -> hadRows ? SIMULATED_AND_LOADED : LOADED;
+      case SIMULATED, PROBABLY_SIMULATED -> hadRows ? SIMULATED_AND_LOADED : LOADED;
       case SAVED, SAVED_AND_PERHAPS_LOADED -> SAVED_AND_LOADED;
       case PERHAPS_SAVED -> UNRECORDED;
       case LOADED, SIMULATED_AND_LOADED, SAVED_AND_LOADED, PERHAPS_SIMULATED, UNRECORDED -> this;
