@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.accrete.compiler.expand.Expander;
-import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
@@ -50,13 +49,19 @@ public record ResultDirectives(Map<String, List<IoDirective>> outputs, List<Stri
 
   private static ResultDirectives of(
       List<Statement> program, List<RelationSchema> answer, SourceText source) {
-    List<Statement.IoStatement> written = Lists.ofKind(Statement.IoStatement.class, program);
+    List<Statement.IoStatement> written =
+        program.stream()
+            .filter(Statement.IoStatement.class::isInstance)
+            .map(Statement.IoStatement.class::cast)
+            .toList();
     Map<String, List<Statement.IoStatement>> declared =
         written.stream()
             .filter(each -> each.direction() == Statement.Direction.OUTPUT)
             .collect(Collectors.groupingBy(each -> each.relation().text()));
     Map<String, Statement.Query> questions = new HashMap<>();
-    Lists.ofKind(Statement.Query.class, program)
+    program.stream()
+        .filter(Statement.Query.class::isInstance)
+        .map(Statement.Query.class::cast)
         .forEach(each -> questions.put(Statement.Query.relation(questions.size() + 1), each));
 
     Map<String, List<IoDirective>> outputs = new TreeMap<>();

@@ -4,7 +4,6 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import org.accrete.core.env.Disk;
 import org.accrete.core.storage.DiskUsage;
@@ -58,7 +57,7 @@ public final class DiskMonitor {
     try {
       disk.sync(name);
     } catch (IOException e) {
-      throw noted(e);
+      throw noted(e, name);
     }
   }
 
@@ -67,13 +66,16 @@ public final class DiskMonitor {
     try {
       disk.rename(from, to);
     } catch (IOException e) {
-      throw noted(e);
+      throw noted(e, from);
     }
   }
 
-  private IOException noted(IOException failure) {
-    if (!(failure instanceof NoSuchFileException)) {
+  private IOException noted(IOException failure, String name) {
+    try {
+      var _ = disk.size(name);
       note(String.valueOf(failure.getMessage()), true);
+    } catch (IOException deletedMeanwhile) {
+      // That is no refusal.
     }
     return failure;
   }

@@ -243,7 +243,7 @@ public final class FileDisk implements Disk {
     } catch (NoSuchFileException absent) {
       return List.of();
     } catch (UncheckedIOException e) {
-      throw notedOfListing(e.getCause());
+      throw notedOfListing(requireNonNull(e.getCause()));
     } catch (IOException e) {
       throw notedOfListing(e);
     }
