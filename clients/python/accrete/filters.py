@@ -272,7 +272,9 @@ def _may_fail(node: ast.AST) -> bool:
     if isinstance(node, ast.BinOp) and isinstance(node.op, (ast.Div, ast.FloorDiv, ast.Mod)):
         return not isinstance(node.right, ast.Constant)
     if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Pow):
-        return not isinstance(getattr(node.right, "value", None), int)
+        return not isinstance(node.left, ast.Constant) or not isinstance(node.right, ast.Constant)
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Mult):
+        return not isinstance(node.left, ast.Constant) and not isinstance(node.right, ast.Constant)
     return isinstance(node, ast.Call) and ast.unparse(node.func) in ("sqrt", "log", "log10")
 
 

@@ -200,6 +200,7 @@ def test_a_list_may_be_used_twice(daily, spell, other):
         "not (snapshot != 0 and id // snapshot > 20)",
         "not (snapshot == 0 or id // snapshot > 20)",
         "not 0 < snapshot < id // snapshot",
+        "id > 1 or id**40 > 0",
         "(id in [0, 7, 8] and mass != 0 and id / mass > 1) or abs(mass) > 2",
         f"id in {list(range(0, 200, 7))} or id not in {list(range(20))} and 1 / mass > 1",
         " or ".join(f"(id in [{n}, {n + 1}] and mass * 2 > {n % 3})" for n in range(0, 60, 2)),
