@@ -69,7 +69,8 @@ final class HandoverScheduler {
     this.replicaTracker = replicaTracker;
     this.fullDisks = fullDisks;
     usual = new UsualPlacement(state);
-    if (!state.view().placement().isEmpty()) {
+    // A recovery at new addresses leaves no member live.
+    if (!state.view().placement().isEmpty() && !state.view().live().isEmpty()) {
       usual.evenFor(state.view().placement(), state.view().live());
     }
   }

@@ -3,6 +3,7 @@ package org.accrete.verification.endtoend;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,30 @@ class RecoverTest {
     assertEquals("later", shell.json(recover.formatted("job")).at("/datasets/0").asText());
     assertTrue(
         shell.json(recover.formatted("cluster") + " --accept-loss").get("datasets").isEmpty());
+  }
+
+  @Test
+  void aLoneNodeIsRecoveredAtANewAddress() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 1 --threads 1 --memory 512M");
+    shell.json("generate graph --rows 1k --dataset web");
+    String query = "query shortest-paths --dataset web";
+    JsonNode answer = shell.json(query).get("outputs");
+    shell.json("cluster stop");
+    String address = "127.0.0.1:" + shell.reservePort();
+    String own =
+        " --data cluster/node0 --credentials cluster/credentials --coordinators " + address;
+    shell.json("recover" + own);
+    Process node = shell.start("node --threads 1 --memory 512M --listen " + address + own);
+    try {
+      Shell client =
+          shell
+              .with("ACCRETE_CLUSTER", "http://" + address)
+              .with("ACCRETE_CREDENTIALS", "cluster/credentials");
+      client.until("cluster status", now -> now.get("ready").asBoolean());
+      assertEquals(answer, client.json(query).get("outputs"));
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
   }
 
   private String listing() throws Exception {
