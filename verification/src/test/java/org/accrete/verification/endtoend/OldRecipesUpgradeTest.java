@@ -33,6 +33,7 @@ class OldRecipesUpgradeTest {
           assertEquals(List.of("missed", "renamed", "waiting"), stale(client, dataset));
         }
         assertRenewed(client);
+        assertSavedAgain(client);
       } finally {
         node.destroyForcibly().waitFor();
       }
@@ -53,8 +54,29 @@ class OldRecipesUpgradeTest {
 
   private static void assertRenewed(Shell client) throws Exception {
     client.run("refresh box").expect(1, "renamed was not refreshed", "has no column `a`");
-    client.json("query read.dl -D out --dataset box");
-    assertEquals(List.of("1"), client.sortedLines("out/waiting.csv"));
-    assertEquals(List.of("1", "5"), client.sortedLines("out/missed.csv"));
+    client.json("drop box --relation renamed");
+    assertRows(client, "box");
+    client.json("load box --schema later.dl -F more --append");
+    assertEquals("[\"waiting\"]", client.json("refresh box").get("refreshed").toString());
+    assertRows(client, "box");
+  }
+
+  /** The backup does not say whether rows were appended, so the user must choose to renew. */
+  private static void assertSavedAgain(Shell client) throws Exception {
+    client.json("drop copy --relation renamed");
+    Shell.Result skipped =
+        client.run("refresh copy").expect(1, "does not say whether rows were appended");
+    for (String command :
+        skipped.err().lines().filter(line -> line.strip().startsWith("accrete query")).toList()) {
+      client.script(command).expect(0);
+    }
+    assertEquals(List.of(), stale(client, "copy"));
+    assertRows(client, "copy");
+  }
+
+  private static void assertRows(Shell client, String dataset) throws Exception {
+    client.json("query read.dl -D " + dataset + " --dataset " + dataset);
+    assertEquals(List.of("1"), client.sortedLines(dataset + "/waiting.csv"));
+    assertEquals(List.of("1", "5"), client.sortedLines(dataset + "/missed.csv"));
   }
 }
