@@ -8,6 +8,8 @@
 
 **Fix.** The load's commit waits while `RewriteManager` applies the tombstones, as it does after a repartitioning.
 
+**A wrong guess.** The first test refreshed a relation of 91 rows, and passed on 0.2.0 too.
+
 **Cost.** That append rewrites the relation. Like any rewrite it waits for repair and needs room on the disks, and the load says so if it cannot begin.
 
 **Test.** `test_a_row_that_a_refresh_took_out_can_be_appended` in Python's `test_refresh.py`.

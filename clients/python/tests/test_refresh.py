@@ -51,25 +51,19 @@ def test_queries_pages_and_backups_leave_out_the_rows_that_went(
     assert saved(cluster, "tips-again") == after(2005)
 
 
-@pytest.mark.parametrize("left", [0, 90])
-def test_a_row_that_a_refresh_took_out_can_be_appended(cluster: accrete.Cluster, left: int) -> None:
-    name = f"revived{left}"
-    cluster.load(name, {"n": numpy.arange(0, 2000, 2)})
-    program = (
-        f".decl tip(x: number) .output tip tip(x) :- n(x), !n(x + 1), x <= {2 * left}, x != 1."
-    )
-    cluster.query(program, name, save_as=name)
-    cluster.load(name, {"n": [1]}, append=True)
-    assert "Only what has changed" in cluster.explain_refresh(name)
-    cluster.refresh(name)
-    before = cluster.tag(name, "before")
-    cluster.query(".output tip", name, save_as=name + "-copy")
+def test_a_row_that_a_refresh_took_out_can_be_appended(cluster: accrete.Cluster) -> None:
+    grow(cluster, "revived", 0, CHAINS)
+    cluster.query(TIPS, "revived", save_as="revived")
+    grow(cluster, "revived", CHAINS, 1000)
+    cluster.refresh("revived")
+    before = cluster.tag("revived", "before")
+    cluster.query(".output tip", "revived", save_as="revived-copy")
 
-    cluster.load(name, {"tip": [0, -2]}, append=True)
-    cluster.refresh(name + "-copy")
-    evens = list(range(-2, 2 * left + 1, 2))
-    assert saved(cluster, name) == saved(cluster, name + "-copy") == evens
-    assert saved(cluster, before) == evens[2:]
+    cluster.load("revived", {"tip": [0, CHAINS]}, append=True)
+    cluster.refresh("revived-copy")
+    for dataset in ("revived", "revived-copy"):
+        assert saved(cluster, dataset) == [0, CHAINS, *after(1000)]
+    assert saved(cluster, before) == after(1000)
 
 
 def test_a_check_that_fails_leaves_everything_stale(cluster: accrete.Cluster) -> None:
