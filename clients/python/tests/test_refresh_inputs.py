@@ -283,3 +283,9 @@ def test_a_tags_backup_knows_nothing_of_later_changes(
     assert stale(cluster, box + "before") == []
     with pytest.raises(accrete.InputError, match="is stale"):
         stored(cluster, box + "after", "p")
+
+
+def test_why_explains_a_plain_input_among_two_data_sets(cluster: accrete.Cluster, box: str) -> None:
+    answer = cluster.query(".decl e(x: number) .input e " + COPY, [box + "2", box])
+    assert answer.why("p(3)")
+    assert not answer.why("p(20)")

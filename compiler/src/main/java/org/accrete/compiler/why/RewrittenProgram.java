@@ -241,7 +241,11 @@ final class RewrittenProgram {
     }
     writeDeclaration(relation.name(), relation.columns(), Relation.Mark.NONE);
     writeFacts(relation, relation.name());
+    boolean isRedirected = relation.inputs().stream().anyMatch(IoDirective::namesDataset);
     for (IoDirective input : relation.inputs()) {
+      if (isRedirected && !input.namesDataset() && input.snapshotsOf().isEmpty()) {
+        continue;
+      }
       StringJoiner options = new StringJoiner(", ", "(", ")").setEmptyValue("");
       input.parameters().forEach((key, value) -> options.add(key + "=" + Lexer.quoted(value)));
       text.append(".input ").append(relation.name()).append(options).append('\n');
