@@ -8,6 +8,8 @@
 
 **Fix.** The shell's programs keep every check whose inputs are stored. A user's own `--only` is unchanged.
 
+**A fix that failed.** At first an input counted as stored if it named its data set. A tester showed that a plain `.input` does not. The shell now lists them.
+
 **Cost.** A question in the shell also reads the inputs of the session's checks.
 
 **Test.** `DailyLoopTest.theShellKeepsTheChecksOfRelationsThatAQuestionDoesNotRead`.

@@ -134,7 +134,7 @@ public final class Checker {
             checked.disabledPasses(),
             Warnings.of(statements, clauses, checked, singleRow, declarations, sourceMap));
     return statements.stream().anyMatch(Statement.Only.class::isInstance)
-        ? UnneededInputs.remove(whole, statements.contains(UnneededInputs.KEEP_CHECKS))
+        ? UnneededInputs.remove(whole, statements)
         : whole;
   }
 

@@ -14,7 +14,6 @@ import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.syntax.Statement;
-import org.accrete.core.rows.IoDirective;
 
 /**
  * For a program with {@code .only}, takes away the inputs that the chosen relations do not depend
@@ -24,11 +23,6 @@ import org.accrete.core.rows.IoDirective;
  * assertion still checks the data that is read, and fails only where the whole program would.
  */
 final class UnneededInputs {
-  /**
-   * The shell's {@code .only} is not the user's choice, so there a stored input is still checked.
-   */
-  static final Statement KEEP_CHECKS = new Statement.Pragma("check", "stored-inputs");
-
   /** The relations that may lack rows. */
   private final Set<String> incomplete = new HashSet<>();
 
@@ -39,7 +33,7 @@ final class UnneededInputs {
   private final Set<String> withFacts;
   private final Set<String> improving;
 
-  private UnneededInputs(Program program, boolean keepsStored) {
+  private UnneededInputs(Program program, Set<String> kept) {
     withFacts = program.facts().stream().map(Fact::relation).collect(Collectors.toSet());
     improving =
         program.relations().stream()
@@ -48,20 +42,26 @@ final class UnneededInputs {
             .collect(Collectors.toSet());
     Set<String> needed = needed(program);
     program.inputs().stream()
-        .filter(
-            input -> !keepsStored || input.inputs().stream().noneMatch(UnneededInputs::isStored))
         .map(Relation::name)
-        .filter(input -> !needed.contains(input))
+        .filter(input -> !needed.contains(input) && !kept.contains(input))
         .forEach(incomplete::add);
     program.strata().forEach(this::chooseRules);
   }
 
-  private static boolean isStored(IoDirective input) {
-    return input.namesDataset() || input.parameters().containsKey("snapshots_of");
+  /**
+   * The shell's {@code .only} is not the user's choice, so it names the inputs that still count.
+   */
+  private static Set<String> keptInputs(List<Statement> statements) {
+    return statements.stream()
+        .flatMap(each ->
+            each instanceof Statement.Pragma(String key, String names) && key.equals("keep-inputs")
+                ? Stream.of(names.split(",", -1))
+                : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
-  static Program remove(Program program, boolean keepsStored) {
-    UnneededInputs unneeded = new UnneededInputs(program, keepsStored);
+  static Program remove(Program program, List<Statement> statements) {
+    UnneededInputs unneeded = new UnneededInputs(program, keptInputs(statements));
     List<Relation> relations = program.relations().stream().map(unneeded::reduced).toList();
     List<Rule> rules = new ArrayList<>();
     for (Rule rule : program.rules()) {

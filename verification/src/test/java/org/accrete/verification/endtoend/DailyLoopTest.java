@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -201,7 +202,11 @@ class DailyLoopTest {
     shell.write("checked/b.facts", "1\n");
     shell.json("load checked -F checked -e \".decl a(x: number) .decl b(x: number) .input a, b\"");
     String script = ".error \"{x} is not in b\" :- a(x), !b(x).\n?- a(x).\n";
-    assertTrue(shell.run("shell --dataset checked", script).toString().contains("9 is not in b"));
+    for (String inputs :
+        List.of("", ".decl b(x: number) .decl absent(x: number) .input b, absent\n")) {
+      String printed = shell.run("shell --dataset checked", inputs + script).toString();
+      assertTrue(printed.contains("9 is not in b"), printed);
+    }
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.accrete.cli.command.ClientSupplier;
 import org.accrete.cli.command.query.FinishedQuery;
 import org.accrete.cli.command.query.QueryOptions;
@@ -48,7 +49,6 @@ final class ShellSession {
   static final Map<String, String> COMMANDS = commands();
 
   private static final String FILE = SourceText.SHELL_ENTRY;
-  private static final String KEEP_CHECKS = "\n.pragma \"check\" \"stored-inputs\"\n";
   private static final String ANSWER = Statement.Query.relation(1);
 
   private final Client client;
@@ -286,14 +286,34 @@ final class ShellSession {
 
   private QuerySubmission submission(
       String entry, String relation, QueryOptions.@Nullable Save save) {
-    return limits.submission(program(entry, List.of(relation)), List.of(), List.of(), save);
+    String checked = entry + "\n.pragma \"keep-inputs\" " + Linker.quoted(availableInputs());
+    return limits.submission(program(checked, List.of(relation)), List.of(), List.of(), save);
+  }
+
+  /** Their checks stay in force, even if a question does not read them. */
+  private String availableInputs() {
+    Set<String> names =
+        datasets.stream()
+            .flatMap(name -> stored(name).stream())
+            .map(RelationSchema::relation)
+            .collect(Collectors.toSet());
+    Program program = program("", List.of()).program();
+    return program.inputs().stream()
+        .filter(input ->
+            names.contains(input.name())
+                || !program.factsOf(input.name()).isEmpty()
+                || input.inputs().stream()
+                    .anyMatch(each ->
+                        each.namesDataset() || each.parameters().containsKey("snapshots_of")))
+        .map(Relation::name)
+        .collect(Collectors.joining(","));
   }
 
   /**
    * Errors cite the new entry's lines from 1, and the earlier ones as {@code \program} lists them.
    */
   private ProgramFile program(String entry, List<String> only) {
-    String text = String.join("\n", entries) + KEEP_CHECKS + SourceText.lineMarker(FILE, 1) + entry;
+    String text = String.join("\n", entries) + "\n" + SourceText.lineMarker(FILE, 1) + entry;
     return new ProgramFile(new ProgramText(SourceText.SHELL_SESSION, text))
         .with(new LinkOptions(Map.of(), only, Set.of(), datasets, Map.of()), this::stored);
   }
