@@ -11,6 +11,9 @@ took repeated joins for an explosion. A handover rewinds too.
 **Fix.** The leader notes in which generation such rows came, and leaves those that a rewind undid out of the quota (`RepeatedRows`). It treats spilled stores alike. `RepeatedJoins` starts the review's count again after a
 rewind to the start, and pauses it while any other rewind is redone. No message changes.
 
+The first fix of the review passed its test, and failed on real processes. It counted from the figures with which the epoch began, which lack what the survivors joined after the last complete wave.
+It now counts from the first figures that are gathered in the new epoch.
+
 Multiplying the limits by the number of rewinds was rejected, since a few handovers would lift them. Removing the repeats themselves would mean merging runs that the backups hold too.
 
 **Tests.** `QuotaAfterFaultsTest` and `ExplosionReviewTest`. Both also require that the limit still holds after the fault.

@@ -18,6 +18,9 @@ final class RepeatedJoins {
   private List<PipelineStats> seen = List.of();
   private List<PipelineStats> repeated = List.of();
 
+  /** Few waves gather counts, so an epoch begins with some that lack the last one's final joins. */
+  private boolean awaitsNews;
+
   /** For progress that is running. */
   List<PipelineStats> leaveOut(RunningStage stage, StageProgress progress) {
     if (stage.id() != stageId) {
@@ -33,11 +36,13 @@ final class RepeatedJoins {
     } else if (last.epoch() != progress.epoch()) {
       return List.of();
     }
+    boolean beginsEpoch = epoch != last.epoch();
     if (last.point() == Rewind.NOTHING) {
-      repeated = epoch == last.epoch() ? repeated : all;
-    } else if (progress.redoing() && !seen.isEmpty()) {
+      repeated = beginsEpoch || awaitsNews ? all : repeated;
+    } else if ((progress.redoing() || awaitsNews) && !seen.isEmpty()) {
       repeated = combine(combine(all, seen, PipelineStats::less), repeated, PipelineStats::plus);
     }
+    awaitsNews = beginsEpoch || (awaitsNews && all.equals(seen));
     epoch = last.epoch();
     seen = all;
     return combine(all, repeated, PipelineStats::less);

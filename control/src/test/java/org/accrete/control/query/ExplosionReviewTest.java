@@ -49,8 +49,11 @@ class ExplosionReviewTest {
 
   @Test
   void joinsBeforeARewindToTheStartDoNotCount() {
-    observe(MANY - 1, false);
+    observe(MANY / 2, false);
     stage = stage.withRewind(Rewind.start(2));
+    observe(MANY / 2, true);
+    observe(MANY / 2, true);
+    // Only now does the leader hear of the survivors' last joins before the rewind.
     observe(MANY - 1, true);
     explodesOnlyAt(2 * MANY - 1);
   }
@@ -59,6 +62,8 @@ class ExplosionReviewTest {
   void joinsThatAreRedoneFromACheckpointDoNotCount() {
     observe(MANY - 10, false);
     stage = stage.withRewind(new Rewind(2, 5, 5, List.of(0)));
+    observe(MANY - 10, true);
+    observe(MANY, true);
     observe(MANY + 90, true);
     explodesOnlyAt(MANY + 100);
   }
