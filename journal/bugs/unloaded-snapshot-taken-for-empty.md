@@ -11,6 +11,8 @@ With the early snapshots left out, `ex-situ` took older stars as born in the fir
 `parts/searched-snapshots` checks `member`, by the simulation's record or else by its rows. A snapshot may well have no stars, so `stellar` and `velocity` are checked only by the record.
 We did not add the linking programs' check of gaps, since trees and particles that are equally sparse give sound answers.
 
+A tester of the fix found that Python refused the advised `stellar_scale` and `velocity_scale`. The `check` request now lists such an input if rows are supplied for it.
+
 **Cost.** Queries that were answered from partial data now need the snapshots, or those facts. Saved results of these programs also depend on the simulation's `scale`.
 
 **What is left.** `accretion-histories` and `merger-rates` cannot tell a snapshot of `scale` that the trees leave out from one that has no haloes.

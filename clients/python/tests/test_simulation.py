@@ -211,9 +211,13 @@ def test_a_tree_is_drawn_with_its_main_branch_in_one_column(cluster, made_up):
 
 
 @pytest.mark.parametrize("name, relation", [("particle-lineage", "member"), ("infall", "velocity")])
+@pytest.mark.filterwarnings("ignore:.* is empty")
 def test_a_snapshot_that_only_the_trees_have_fails(cluster, allowed, made_up, name, relation):
     late, trees = f"late-{name}", f"trees-{name}"
     cluster.query("gadget4-trees", "toy", save_as=trees)
     cluster.load_simulation(late, allowed / "toy", snapshots=str(SNAPSHOTS - 1))
     with pytest.raises(accrete.QueryFailed, match=f"which {relation} lacks"):
         cluster.query(name, [late, trees], {"galaxy": [LARGEST]})
+    if relation == "velocity":
+        advised = {"galaxy": [LARGEST], "velocity_scale": [(s, 0.0) for s in range(SNAPSHOTS)]}
+        assert len(cluster.query(name, [late, trees], advised)["peak"]) == 2

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.client.api.ProgramSignature;
@@ -25,8 +26,16 @@ final class ProgramRoutes {
     ProgramSignature.Context context = request.json(ProgramSignature.Context.class);
     ProgramLinker.Linked linked = linker.link(request.json(ProgramText.class), context);
     Program program = linked.program();
+    // An input that a data set's record fills is listed only if rows are supplied for it.
+    List<String> supplied =
+        Stream.ofNullable(context.supplied()).flatMap(Collection::stream).toList();
+    List<Relation> inputs =
+        program.relations().stream()
+            .filter(
+                each -> each.isInput() && (!each.isRecorded() || supplied.contains(each.name())))
+            .toList();
     return new ProgramSignature(
-        schemas(program.inputs()),
+        schemas(inputs),
         schemas(program.outputs()),
         program.inputs().stream()
             .flatMap(relation -> relation.inputs().stream())
