@@ -30,15 +30,13 @@ final class UnsavedWorkTest {
   private static final PlannerThresholds IN_SLICES =
       new PlannerThresholds(
           0, 100_000, 0, 0, 100_000, PlannerThresholds.DEFAULT.maxRequiredRatio());
-  private static final Predicate<StageProgress> HAS_HUB =
-      seen -> seen.hubs().stream().anyMatch(Hub::isTooSlow);
 
   private EngineCluster cluster = cluster(3, 64);
   private boolean wasTroubled;
 
   @Test
   void aKeyOfFewButSlowRowsIsAHub() {
-    countPairs(1, 200, () -> assertTrue(runUntil(HAS_HUB, SECOND / 4)));
+    countPairs(1, 200, () -> assertTrue(runUntil(UnsavedWorkTest::hasHub, SECOND / 4)));
   }
 
   @Test
@@ -48,7 +46,7 @@ final class UnsavedWorkTest {
         200,
         () -> {
           cluster.delay(100 * SECOND);
-          assertFalse(runUntil(HAS_HUB, SECOND / 100));
+          assertFalse(runUntil(UnsavedWorkTest::hasHub, SECOND / 100));
         });
   }
 
@@ -61,7 +59,7 @@ final class UnsavedWorkTest {
         800,
         () -> {
           cluster.nodes().forEach(node -> node.memory.isShort = isShort);
-          assertEquals(isShort, runUntil(HAS_HUB, SECOND / 100));
+          assertEquals(isShort, runUntil(UnsavedWorkTest::hasHub, SECOND / 100));
         });
   }
 
@@ -91,7 +89,8 @@ final class UnsavedWorkTest {
           long begun = cluster.nanos();
           assertTrue(runUntil(_ -> secondsSince(begun) >= 15, SECOND / 10));
           cluster.crash(
-              Collections.max(progress().nodes(), Comparator.comparing(NodeLoad::joined)).node());
+              Collections.max(progress().nodes(), Comparator.comparingLong(NodeLoad::joined))
+                  .node());
           long crashed = cluster.nanos();
           assertTrue(runUntil(seen -> seen.epoch() == 2 && !seen.redoing(), SECOND / 10));
           assertTrue(secondsSince(crashed) >= 14, secondsSince(crashed) + " s");
@@ -200,5 +199,9 @@ final class UnsavedWorkTest {
         new RuntimeLimits(
             vectorRows, 4 * vectorRows, 1 << 20, 4, 1024, 1 << 18, SECOND / 10, SECOND, 1L << 30);
     return new EngineCluster(nodes, 1, PARTITIONS, limits, (_, _, _, _) -> List.of());
+  }
+
+  private static boolean hasHub(StageProgress seen) {
+    return seen.hubs().stream().anyMatch(Hub::isTooSlow);
   }
 }
