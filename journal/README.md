@@ -121,6 +121,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [strict checks](decisions/strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
+| [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
 | [check of 0.2](runs/check-of-0.2.md), and [the verdicts before it](runs/verdicts-before-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
 | [sick nodes in 0.2](runs/sick-nodes-in-0.2.md) | Three runs of each sickness, of a lost rack and of a move, on eight nodes |
 | [check of the safe defaults](runs/check-of-the-safe-defaults.md) | Identities, versions and three copies under faults, and whether the changed tests are as strict |
@@ -155,12 +156,22 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
-| [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | fixed |
+| [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
+| [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | open |
+| [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
+| [eight means of a wide table failed for want of heap](bugs/many-means-fill-the-heap.md) | fixed |
+| [a node that was recovered at a new address exited](bugs/recover-at-a-new-address.md) | fixed |
+| [a refresh needs what its program never read](bugs/refresh-needs-what-it-never-read.md) | open; no test |
+| [a table was dropped during an error check, and derived again](bugs/table-dropped-before-its-check.md) | fixed |
+| [one large key in a slice cost a crash over a minute, or ended a node](bugs/unbounded-slices.md) | fixed |
+| [`why` can contradict an answer of an earlier release](bugs/why-replays-an-old-query.md) | open; no test |
+| [`why` failed on a query of two data sets](bugs/why-with-two-data-sets.md) | fixed |
+| [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | partly fixed; what remains has no test |
 | [the status calls intact answers lost](bugs/intact-answers-called-lost.md) | open |
 | [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | open |
 | [a preview showed stale rows as if they were current](bugs/preview-hides-staleness.md) | fixed |
 | [a snapshot's age ignored GADGET-4's `Hubble`](bugs/age-ignores-hubble.md) | fixed |
-| [answers vanished within their week](bugs/answers-vanish-early.md) | open |
+| [answers vanished within their week](bugs/answers-vanish-early.md) | partly fixed |
 | [two races refused a sound backup for good](bugs/backup-refused-in-a-race.md) | fixed |
 | [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | open |
 | [a coordinator answered for its former name](bugs/coordinator-answers-for-another-name.md) | fixed |
@@ -179,10 +190,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an input that was loaded after a save made nothing stale](bugs/late-input-leaves-a-result-current.md) | fixed |
 | [a program in Latin-1 changed its symbols](bugs/latin-1-program.md) | fixed |
 | [tests of the log failed when their leader stepped down](bugs/log-tests-assume-their-leader.md) | fixed |
-| [one bad bit in a lone coordinator's log lost data from before it](bugs/lone-log-has-one-copy.md) | fixed |
+| [one bad bit in a lone coordinator's log lost data from before it](bugs/lone-log-has-one-copy.md) | partly fixed; what remains has no test |
 | [a long load's first fault cost minutes](bugs/long-load-without-checkpoints.md) | fixed |
 | [a cluster that gave no metrics raised no alert](bugs/no-alert-without-metrics.md) | fixed |
-| [saves of releases without recipes went stale in silence](bugs/old-saves-stale-in-silence.md) | fixed |
+| [saves of releases without recipes went stale in silence](bugs/old-saves-stale-in-silence.md) | partly fixed; what remains has no test |
 | [`per` without a limit overrode `order by`](bugs/per-overrode-the-order.md) | fixed |
 | [a comparison with `pi` held for every row](bugs/pi-became-a-variable.md) | fixed |
 | [`run_1.halo` read another data set than `run_1`](bugs/prefix-names-another-data-set.md) | fixed |
@@ -208,8 +219,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [after an upgrade, an append deleted a relation's earlier rows](bugs/shared-first-table.md) | fixed |
 | [the shell skipped checks](bugs/shell-skips-checks.md) | fixed |
 | [a sick node deleted the third copy](bugs/sick-node-deletes-its-copies.md) | fixed |
-| [dropping a snapshot deleted rows of the user's own relations](bugs/snapshot-drop-deletes-own-rows.md) | fixed |
-| [two histories of one cluster could both serve clients](bugs/two-histories.md) | open |
+| [dropping a snapshot deleted rows of the user's own relations](bugs/snapshot-drop-deletes-own-rows.md) | partly fixed; what remains has no test |
+| [two histories of one cluster could both serve clients](bugs/two-histories.md) | partly fixed |
 | [a folder that could not be listed stalled the cluster](bugs/unlistable-folder.md) | fixed |
 | [the library took a snapshot that was not loaded for an empty one](bugs/unloaded-snapshot-taken-for-empty.md) | fixed |
 | [a leader that could not read the fence acknowledged changes](bugs/unreadable-fence.md) | fixed |
@@ -219,7 +230,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`why` failed on the overflow of a superseded value](bugs/why-failed-on-a-superseded-value.md) | fixed |
 | [`why` refused nested witnesses and infinities](bugs/why-refused-valid-questions.md) | fixed |
 | [a guarded `if` made the optimiser drop tests](bugs/bounds-of-a-conditional.md) | fixed |
-| [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | fixed |
+| [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | partly fixed; what remains has no test |
 | [a commented header in another order was ignored if one name differed](bugs/commented-header-swaps-columns.md) | fixed |
 | [the console's page of a data set never changed](bugs/console-data-set-never-updates.md) | fixed |
 | [the console ran a query on an earlier query's facts](bugs/console-keeps-facts.md) | fixed |
@@ -259,7 +270,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a row of missing values vanished](bugs/row-of-missing-values-vanishes.md) | fixed |
 | [the shell showed another data set's rows](bugs/shell-shows-other-rows.md) | fixed |
 | [integers in text were rounded into a float](bugs/text-integers-rounded.md) | fixed |
-| [some mistakes in text leave no trace](bugs/text-that-looks-sound.md) | fixed |
+| [some mistakes in text leave no trace](bugs/text-that-looks-sound.md) | open |
 | [Parquet times of different units loaded as unlike numbers](bugs/times-in-two-units.md) | fixed |
 | [`**` matched one level of folders](bugs/two-stars-match-one-level.md) | fixed |
 | [a mask that did not fit was ignored](bugs/unfit-mask-ignored.md) | fixed |
