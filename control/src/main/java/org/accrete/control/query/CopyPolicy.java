@@ -21,13 +21,13 @@ import org.accrete.core.table.Part;
  * Decides which derived tables go without a second copy: see {@link UncopiedStage}. Only time
  * depends on this, never an answer.
  *
- * <p>A table is copied once a crash would cost more than about 20 seconds of rebuilding. One crash
+ * <p>A table is copied once a crash would cost more than about ten seconds of rebuilding. One crash
  * takes parts of every uncopied table, so all that are in use count together, and their rebuilds
  * would share the processors with every heavy stage. A table is also copied if that costs little
  * beside making it, and before a node is drained.
  */
 final class CopyPolicy {
-  private static final long MOST_EXPOSED_MILLIS = 20_000;
+  private static final long MOST_EXPOSED_MILLIS = 10_000;
 
   /** If a rebuild fails, the stage that waits for it starts again. */
   private static final long LONGEST_READER_MILLIS = 120_000;

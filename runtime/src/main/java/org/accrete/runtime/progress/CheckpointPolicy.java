@@ -11,7 +11,7 @@ import org.accrete.runtime.port.TakeoverCost;
  * Decides when a stage that is marked {@link StagePlan.Recovery#RECOMPUTE} needs checkpoints after
  * all. Only time depends on this, never an answer. Once checkpoints have begun, they go on.
  *
- * <p>They begin shortly before the loss of a host would cost 50 of the 60 seconds that it may. That
+ * <p>They begin shortly before the loss of a host would cost 30 of the 60 seconds that it may. That
  * cost has three parts.
  *
  * <ul>
@@ -22,8 +22,7 @@ import org.accrete.runtime.port.TakeoverCost;
  *       busy, since the rest may have gone on one large group.
  * </ul>
  *
- * <p>A query reports as lost all the time that a rewind undoes, unless the stage ends sooner. That
- * figure is held to the same limit.
+ * <p>That is only an estimate, so the time that the unsaved work took is held to the same limit.
  *
  * <p>One pass and a deep recursion bear a few faults without checkpoints. Any other stage bears
  * none.
@@ -41,8 +40,8 @@ final class CheckpointPolicy {
   /** In generations, as are the next two. The state of a younger pass cannot be judged yet. */
   private static final int YOUNG_PASS = 80;
 
-  /** The rest is for noticing the loss, and to spare. */
-  private static final int MOST_LOST = 500;
+  /** The other half is for noticing the loss, an election, restoring and slower survivors. */
+  private static final int MOST_LOST = 300;
 
   /** For about so long the stage goes on before its first checkpoints are whole. */
   private static final int FIRST_CHECKPOINT = 50;
@@ -95,10 +94,9 @@ final class CheckpointPolicy {
 
     double exposed = age + Math.min(FIRST_CHECKPOINT, timeLeft(progress, age));
     double cost = exposed * lostPerAge(progress, age);
-    double reported = Math.min(exposed, cost + timeLeft(progress, age));
     checkpoints |=
         generations(takeover.rebuildNanos()) + cost > MOST_LOST
-            || reported > MOST_LOST
+            || exposed > MOST_LOST
             || recoveries > (isOnePass || sweeps ? MOST_RECOMPUTATIONS : 0)
             || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
   }

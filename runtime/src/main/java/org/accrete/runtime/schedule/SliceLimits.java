@@ -17,7 +17,7 @@ public record SliceLimits(long rows, long nanos, long hubWork) {
   static final long MOST_BYTES = 1L << 30;
 
   /** A window of keys that takes longer has a hub. */
-  static final long KEY_NANOS = 20_000_000_000L;
+  static final long KEY_NANOS = 15_000_000_000L;
 
   /** So has one that needs more memory, whose hash tables could not grow in one short step. */
   static final long MOST_KEY_BYTES = 256 << 20;
@@ -26,10 +26,10 @@ public record SliceLimits(long rows, long nanos, long hubWork) {
   static final long SMALL_KEY_BYTES = 16 << 20;
 
   /** A slice that has taken this long is given up. */
-  static final long OVERDUE_NANOS = 40_000_000_000L;
+  static final long OVERDUE_NANOS = 30_000_000_000L;
 
-  /** As long as a young stage goes without checkpoints, so a crash costs no more than there. */
-  private static final int GENERATIONS = 200;
+  /** A crash may repeat two slices: the one under way, and the last if it is not yet saved. */
+  private static final int GENERATIONS = 150;
 
   public static SliceLimits of(RuntimeLimits limits) {
     long step = Math.max(limits.stepRows(), 4L * limits.vectorRows());

@@ -75,8 +75,8 @@ final class UnsavedWorkTest {
           assertEquals(rows, progress().pending());
           long slowFrom = cluster.nanos();
           runUntil(seen -> seen.pending() < rows, SECOND);
-          // Forty seconds until it is given up, and twenty for the next slice.
-          assertTrue(secondsSince(slowFrom) <= 65, secondsSince(slowFrom) + " s");
+          // Thirty seconds until it is given up, and fifteen for the next slice.
+          assertTrue(secondsSince(slowFrom) <= 50, secondsSince(slowFrom) + " s");
         });
   }
 

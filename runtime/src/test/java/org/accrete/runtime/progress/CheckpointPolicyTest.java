@@ -79,44 +79,44 @@ class CheckpointPolicyTest {
 
   @Test
   void aYoungPassIsRecomputed() {
-    assertFalse(checkpoints(19, MUCH_STATE, 0));
+    assertFalse(checkpoints(9, MUCH_STATE, 0));
   }
 
   @Test
   void anOlderPassIsSavedIfOneBackupWouldTakeItOver() {
-    assertTrue(checkpoints(21, MUCH_STATE, 0));
+    assertTrue(checkpoints(11, MUCH_STATE, 0));
   }
 
   @Test
   void anOlderPassWithOneLargeGroupIsSavedHoweverManyBackupsMightShareIt() {
     assertTrue(
-        checkpoints(PASS, 21, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, 21 * SECOND, 1)));
+        checkpoints(PASS, 11, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, 11 * SECOND, 1)));
   }
 
   @Test
   void anEvenPassWaitsLongerIfManyBackupsWouldShareIt() {
-    assertFalse(checkpoints(44, SHARED, WORKERS, INPUT_ROWS / 2));
-    assertTrue(checkpoints(46, SHARED, WORKERS, INPUT_ROWS / 2));
+    assertFalse(checkpoints(24, SHARED, WORKERS, INPUT_ROWS / 2));
+    assertTrue(checkpoints(26, SHARED, WORKERS, INPUT_ROWS / 2));
   }
 
   @Test
   void aPassThatIsNearlyDoneWaitsOnlyUpToTheLimit() {
-    assertFalse(checkpoints(49, SHARED, WORKERS, 1));
-    assertTrue(checkpoints(51, SHARED, WORKERS, 0));
+    assertFalse(checkpoints(29, SHARED, WORKERS, 1));
+    assertTrue(checkpoints(31, SHARED, WORKERS, 0));
   }
 
   @Test
-  void aPassThatIsCheapToRepeatIsStillSavedIfItHasLongToGo() {
-    long busyNanos = SECOND * WORKERS * 46;
+  void aPassThatIsCheapToRepeatIsStillSavedForItsAge() {
+    long busyNanos = SECOND * WORKERS * 26;
     assertTrue(
-        checkpoints(PASS, 46, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 2, busyNanos, 0.1)));
-    assertFalse(
-        checkpoints(PASS, 46, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 4, busyNanos, 0.1)));
+        checkpoints(PASS, 26, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 2, busyNanos, 0.1)));
+    assertTrue(
+        checkpoints(PASS, 26, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 4, busyNanos, 0.1)));
   }
 
   @Test
   void tablesWithoutCopiesCountTowardsTheLoss() {
-    assertTrue(checkpoints(26, SHARED.withRebuildsOf(20 * SECOND), WORKERS, INPUT_ROWS / 2));
+    assertTrue(checkpoints(16, SHARED.withRebuildsOf(10 * SECOND), WORKERS, INPUT_ROWS / 2));
   }
 
   @Test
@@ -137,10 +137,10 @@ class CheckpointPolicyTest {
     Pipeline rule = new Pipeline(0, List.of(), new Source.Fired(0, List.of()), List.of());
     StagePlan plan = new StagePlan("reach", List.of(), List.of(store), List.of(rule));
 
-    assertFalse(checkpoints(plan, 35, MUCH_STATE, 0, 0.25));
-    assertTrue(checkpoints(plan, 37, MUCH_STATE, 0, 0.25));
-    assertTrue(checkpoints(plan, 23, MUCH_STATE, 0, 1));
-    assertFalse(checkpoints(plan, 19, MUCH_STATE, 2, 0.25));
+    assertFalse(checkpoints(plan, 18, MUCH_STATE, 0, 0.25));
+    assertTrue(checkpoints(plan, 20, MUCH_STATE, 0, 0.25));
+    assertTrue(checkpoints(plan, 11, MUCH_STATE, 0, 1));
+    assertFalse(checkpoints(plan, 9, MUCH_STATE, 2, 0.25));
     assertTrue(checkpoints(plan, 1, MUCH_STATE, 3, 0.25));
   }
 

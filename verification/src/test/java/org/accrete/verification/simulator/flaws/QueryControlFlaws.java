@@ -37,7 +37,7 @@ final class QueryControlFlaws {
               "COSTLY_TABLES_GO_UNCOPIED",
               drill("COSTLY_INDEX_IS_COPIED"),
               edit(
-                  "CopyPolicy", "MOST_EXPOSED_MILLIS = 20_000", "MOST_EXPOSED_MILLIS = 2_000_000")),
+                  "CopyPolicy", "MOST_EXPOSED_MILLIS = 10_000", "MOST_EXPOSED_MILLIS = 2_000_000")),
           new Flaw(
               "A_REBUILD_SENDS_EVERY_ROW",
               drill("HOST_OF_AN_UNCOPIED_INDEX_DESTROYED"),
