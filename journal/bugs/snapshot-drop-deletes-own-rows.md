@@ -13,7 +13,7 @@ tells the rows apart, so the change is refused. Once the record of a run is dele
 
 **Old records.** Refusing every old data set would have cost all users a reload. `UnrecordedOrigins` takes a relation to be the run's only if four things agree:
 its name, its exact columns, the commits that changed it, and its number of rows against the record's counts. If only some agree, changes of snapshots are refused until
-the owner decides. One case remains that no evidence separates. In a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
+the owner decides. One case remained that no evidence separates. In a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
 with the run's name, columns and exact number of rows then passes for the run's. The count is only a bound for `header` and AREPO's `star`, and is unknown for snapshots that were recorded without their files.
 
 **A fix that failed.** At first a relation was the user's if neither its commits nor its count agreed. A tester showed that one row appended to `position` under 0.2.0
@@ -22,7 +22,10 @@ spoils both, so later snapshots were left out of it in silence. Such a relation 
 In an old backup the count alone decided at first, and a tester lost the rows of a corrected `velocity`. Such relations are now `PROBABLY_SIMULATED`, and lose
 snapshots only once a tag keeps their rows.
 
-**Cost.** An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
+That still left the guess in place for old folders, and let any tag stand for the owner's consent. A folder's records of a restored data set equal those of a freshly
+loaded one, so every old relation with rows is now at best `PROBABLY_SIMULATED`, but for the three that no user's load could extend. Only a tag named `origins-checked` lets it lose snapshots.
+
+**Cost.** The first change of snapshots in a data set of 0.2.0 is refused until its owner has made that tag. An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
 
 **Tests.** `test_origins.py` and `test_histories.py`. On 7143d708, its seed 100 from the folder of format 4 loses rows of `stellar` at step 17. Four other seeds
 ended sooner, at the refused append. `ACCRETE_HISTORY_SEED` and `ACCRETE_HISTORY_STEPS` choose other and longer histories.

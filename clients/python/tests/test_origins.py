@@ -173,10 +173,11 @@ class TestEarlierReleases:
             old.drop_snapshots("box2", 4)
         schema = ".decl stellar(halo: number, mass: float)\n.input stellar"
         old.load("box2", {"stellar": []}, schema=schema, append=True)
-        with pytest.raises(accrete.InputError, match="velocity with rows of your own"):
-            old.drop_snapshots("box2", 4)
-        old.tag("box2", "before")
         for dataset in ("box", "box2"):
+            old.tag(dataset, "unrelated")
+            with pytest.raises(accrete.InputError, match="velocity with rows of your own"):
+                old.drop_snapshots(dataset, 4)
+            old.tag(dataset, "origins-checked")
             old.drop_snapshots(dataset, 4)
             own = {name for name, origin in origins(old, dataset).items() if origin != "simulated"}
             assert own == {"stellar", "SubhaloKind"}

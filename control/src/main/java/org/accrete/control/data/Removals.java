@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
@@ -30,6 +31,8 @@ import org.accrete.core.simulation.SnapshotList;
  * row that its client did not know of.
  */
 record Removals(Catalogue state, DatasetManager datasets) {
+  private static final String CONSENT_TAG = "origins-checked";
+
   /** The load, in place of the snapshots or relations that it brings and the data set has. */
   LoadRequest replacing(Caller caller, LoadRequest load, IfMatch ifMatch) {
     if (state.find(DatasetEntry.class, load.dataset()).isEmpty()) {
@@ -133,19 +136,23 @@ record Removals(Catalogue state, DatasetManager datasets) {
     return SnapshotColumn.of(relation.schema()).filter(_ -> relation.origin().losesSnapshots());
   }
 
+  /** The tag is the owner's word that the rows are the run's, and keeps them if that is wrong. */
   private void requireDoubtfulRowsKept(DatasetEntry dataset) {
     long tagged =
-        state.tagsOf(dataset.name()).stream().mapToLong(DatasetEntry::version).max().orElse(-1);
+        state
+            .find(DatasetEntry.class, DatasetName.ofTag(dataset.name(), CONSENT_TAG))
+            .map(DatasetEntry::version)
+            .orElse(-1L);
     List<String> doubtful =
         dataset.relations().stream()
             .filter(
-                each -> each.origin() == RowOrigin.PROBABLY_SIMULATED && each.version() > tagged)
+                each -> each.origin() == RowOrigin.PROBABLY_SIMULATED && each.created() > tagged)
             .map(StoredRelation::name)
             .toList();
     if (!doubtful.isEmpty()) {
       throw Refusal.badRequest(
-          "an earlier release's backup does not say whether you had replaced any of %s with rows of your own. Append an empty file to each that is yours. Then run `accrete tag %s before`, which keeps the present rows, and repeat this"
-              .formatted(String.join(", ", doubtful), dataset.name()));
+          "an earlier release did not record whether you had replaced any of %s with rows of your own. Append an empty file to each that is yours. Then run `accrete tag %s %s`, which keeps the present rows, and repeat this"
+              .formatted(String.join(", ", doubtful), dataset.name(), CONSENT_TAG));
     }
   }
 

@@ -71,7 +71,7 @@ final class RestoredRecipes {
     workingState.put(
         dataset.withEach(each ->
             each.origin() == RowOrigin.UNRECORDED
-                ? origins.ofRestored(each).map(each::from).orElse(each)
+                ? origins.of(each).map(each::from).orElse(each)
                 : each));
     if (tag.isEmpty()) {
       keepRefused(dataset.name(), histories);

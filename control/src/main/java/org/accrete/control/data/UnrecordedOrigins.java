@@ -46,22 +46,12 @@ record UnrecordedOrigins(Catalogue state, DatasetEntry dataset) {
         .or(() -> saved.map(_ -> RowOrigin.PERHAPS_SAVED));
   }
 
-  /** A backup has no commits, and a user's corrected copy of a relation has the run's count. */
-  Optional<RowOrigin> ofRestored(StoredRelation relation) {
-    boolean mayBeUsers =
-        state.rows(relation) > 0
-            && dataset.simulation().filter(run -> run.describes(relation.name())).isEmpty();
-    return of(relation)
-        .map(origin ->
-            origin == RowOrigin.SIMULATED && mayBeUsers ? RowOrigin.PROBABLY_SIMULATED : origin);
-  }
-
   /** Its origin once the owner has said that the data set, perhaps a saved copy, holds the run. */
   RowOrigin onceStated(StoredRelation relation) {
     boolean isSaved = relation.origin() == RowOrigin.SAVED;
     return ofSimulated(relation, dataset.simulation().orElseThrow())
         .filter(origin ->
-            !relation.origin().followsSimulation() && (origin == RowOrigin.SIMULATED || !isSaved))
+            !relation.origin().followsSimulation() && (origin.losesSnapshots() || !isSaved))
         .orElse(relation.origin());
   }
 
@@ -76,8 +66,9 @@ record UnrecordedOrigins(Catalogue state, DatasetEntry dataset) {
   }
 
   /**
-   * A relation is the run's if it has the name and the columns that the run gives, came in the
-   * run's own commits, and has exactly as many rows as the record counts.
+   * A relation is probably the run's if it has the name and the columns that the run gives, came in
+   * the run's own commits, and has exactly as many rows as the record counts. A user's corrected
+   * copy has all of those too, once a restore or a drop of snapshots has committed it with the run.
    */
   private Optional<RowOrigin> ofSimulated(StoredRelation relation, SimulationRecord run) {
     if (run.describes(relation.name())) {
@@ -88,8 +79,10 @@ record UnrecordedOrigins(Catalogue state, DatasetEntry dataset) {
     long rows = state.rows(relation);
     boolean cameWithRun = cameWithRun(relation, run);
     boolean isCounted = hasCountedRows(relation.name(), rows, run);
-    if (rows == 0 || (cameWithRun && isCounted)) {
+    if (rows == 0) {
       return Optional.of(RowOrigin.SIMULATED);
+    } else if (cameWithRun && isCounted) {
+      return Optional.of(RowOrigin.PROBABLY_SIMULATED);
     }
     // A user's append hides both the commits and the count.
     boolean hasGrown = relation.version() > relation.created();

@@ -35,14 +35,16 @@ class UnrecordedOriginsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, 3, 10, SIMULATED",
+    "1, 3, 10, PROBABLY_SIMULATED",
+    "3, 3, 10, PROBABLY_SIMULATED",
+    "1, 3, 0, SIMULATED",
     "1, 3, 11, PERHAPS_SIMULATED",
     "1, 4, 11, PERHAPS_SIMULATED",
     "3, 4, 11, PERHAPS_SIMULATED",
     "4, 4, 10, PERHAPS_SIMULATED",
     "4, 4, 7, LOADED"
   })
-  void aRelationIsTheRunsOrTheUsersOnlyIfAllEvidenceAgrees(
+  void noRowsAreTakenForTheRunsOnEvidenceAlone(
       long created, long version, long rows, RowOrigin expected) {
     StoredRelation scale = stored(RelationSchema.ofNumbers("scale", "snapshot", "factor"), 1, 3, 1);
     StoredRelation velocity =

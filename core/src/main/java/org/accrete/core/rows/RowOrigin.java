@@ -36,7 +36,7 @@ public enum RowOrigin {
   /** An earlier release stored them, and its folder or backup says nothing of them. */
   @Tag(9)
   UNRECORDED,
-  /** All that an earlier release's backup shows of them fits the simulation. */
+  /** All that an earlier release's folder or backup shows of them fits the simulation. */
   @Tag(10)
   PROBABLY_SIMULATED;
 
