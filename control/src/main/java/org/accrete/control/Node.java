@@ -413,6 +413,7 @@ public final class Node implements Network.Receiver {
         planningPool,
         engine::progress,
         fusedEngine,
+        new AnswerFileReader(storage, scheduler)::read,
         log);
   }
 

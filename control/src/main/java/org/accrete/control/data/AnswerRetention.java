@@ -16,21 +16,24 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 
 /**
- * Which ended queries may be deleted. Each is kept for a week, unless it is expendable and its
- * analyst has too many.
+ * Which ended queries may leave the catalogue. Each is kept for a week. If its analyst has too
+ * many, the record of an expendable one moves to an archive, or is deleted if it has no answer.
  *
- * <p>Invariant: an answer is expendable only if it took under ten seconds to compute, and its owner
- * has been told that it is complete. A query that holds no answer always is. Where the others fill
- * the budget, new queries are refused.
+ * <p>Archived queries are not listed. So an answer's record is expendable only if it took under ten
+ * seconds to compute, and its owner has been told that it is complete. Where the others fill the
+ * budget, new queries are refused.
  */
 public final class AnswerRetention {
-  private static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
+  public static final long KEPT_MILLIS = Duration.ofDays(7).toMillis();
   private static final int MOST_EXPENDABLE_EACH = 1000;
 
   /** Beyond this many, the analysts who have most may keep fewer. */
   private static final int MOST_EXPENDABLE = 5000;
 
   private static final long MILLIS_TO_FETCH = 60_000;
+
+  /** Fewer queries are not worth a file, unless they take {@link #BYTES_PER_BATCH}. */
+  private static final int QUERIES_PER_ARCHIVE = 256;
 
   /** Reports are logged in batches. The next leader keeps the answers of those that were not. */
   private static final int REPORTS_PER_BATCH = 64;
@@ -74,23 +77,32 @@ public final class AnswerRetention {
     }
   }
 
-  /** Those that are a week old, and the oldest expendable ones of analysts who have too many. */
+  /** Those that are a week old. */
   List<QueryOutcome> expired() {
-    List<QueryOutcome> expired = new ArrayList<>();
+    return state.all(QueryOutcome.class).stream()
+        .filter(outcome -> workingState.millis() - outcome.atMillis() > KEPT_MILLIS)
+        .toList();
+  }
+
+  /** The oldest expendable ones of analysts who have too many. */
+  List<QueryOutcome> surplus() {
+    List<QueryOutcome> surplus = new ArrayList<>();
     Map<String, List<QueryOutcome>> expendable = new TreeMap<>();
     for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
-      if (workingState.millis() - outcome.atMillis() > KEPT_MILLIS) {
-        expired.add(outcome);
-      } else if (isExpendable(outcome)) {
+      if (isExpendable(outcome)) {
         expendable.computeIfAbsent(owner(outcome), _ -> new ArrayList<>()).add(outcome);
       }
     }
     List<Long> counts = expendable.values().stream().map(own -> (long) own.size()).toList();
     long kept = Math.min(MOST_EXPENDABLE_EACH, FairShare.level(counts, MOST_EXPENDABLE));
     for (List<QueryOutcome> own : expendable.values()) {
-      own.stream().filter(this::mayGo).limit(Math.max(0, own.size() - kept)).forEach(expired::add);
+      List<QueryOutcome> oldest =
+          own.stream().filter(this::mayGo).limit(Math.max(0, own.size() - kept)).toList();
+      oldest.stream()
+          .filter(each -> !each.hasAnswer() || oldest.size() >= QUERIES_PER_ARCHIVE)
+          .forEach(surplus::add);
     }
-    return expired;
+    return surplus;
   }
 
   /** An analyst's oldest expendable queries, as many as take so many bytes. */
@@ -98,7 +110,9 @@ public final class AnswerRetention {
     List<QueryOutcome> chosen = new ArrayList<>();
     long freed = 0;
     for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
-      if (freed < bytes && mayGo(outcome) && owner(outcome).equals(analyst)) {
+      if (freed < Math.max(bytes, BYTES_PER_BATCH)
+          && mayGo(outcome)
+          && owner(outcome).equals(analyst)) {
         freed += bytesOfQuery.applyAsLong(outcome.query());
         chosen.add(outcome);
       }

@@ -5,10 +5,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
@@ -16,7 +20,6 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.PublishedSnapshot;
-import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RefreshEntry;
@@ -29,8 +32,9 @@ import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.TablePin;
-import org.accrete.control.state.TimelineEntry;
 import org.accrete.control.state.UncopiedStage;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
 
 /**
  * Deletes what is no longer wanted. A table lives for as long as a data set, a load, a query, a
@@ -49,10 +53,13 @@ public final class CatalogueGc {
   private final WorkingState workingState;
   private final Catalogue state;
   private final AnswerRetention retention;
+  private final Consumer<QueryOutcome> archive;
   private long sweptAtMillis;
   private long sweptEditCount;
 
-  public CatalogueGc(WorkingState workingState) {
+  /** {@code archive} takes the answers for whose records the catalogue has no room. */
+  public CatalogueGc(WorkingState workingState, Consumer<QueryOutcome> archive) {
+    this.archive = archive;
     this.workingState = workingState;
     this.state = workingState.state();
     retention = new AnswerRetention(workingState);
@@ -73,6 +80,7 @@ public final class CatalogueGc {
     sweptEditCount = workingState.editCount();
     retention.logReports();
     retention.expired().forEach(this::forget);
+    retention.surplus().forEach(this::evict);
     removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
     removeIf(
         RequestReceipt.class,
@@ -94,6 +102,8 @@ public final class CatalogueGc {
     state.all(DatasetEntry.class).forEach(dataset -> recipes.addAll(dataset.recipes()));
     removeIf(RecipeEntry.class, entry -> !recipes.contains(entry.recipe().version()));
 
+    removeIf(ArchivedQueries.class, old -> now - old.endedAtMillis() > AnswerRetention.KEPT_MILLIS);
+    removeUnusedAnswerFiles();
     Set<Long> wanted = referencedTables();
     Set<Long> sources = wanted.stream().map(state::sourceOf).collect(Collectors.toSet());
     removeIf(CachedIndex.class, cachedIndex -> !sources.containsAll(cachedIndex.sources()));
@@ -128,16 +138,36 @@ public final class CatalogueGc {
 
   /** Deletes a query that has ended. */
   public void forget(QueryOutcome outcome) {
-    workingState.remove(outcome);
-    workingState.remove(state.get(SubmissionEntry.class, outcome.query()));
-    workingState.remove(state.get(QueryHistoryEntry.class, outcome.query()));
-    state.find(TimelineEntry.class, outcome.query()).ifPresent(workingState::remove);
+    state.entriesOfEnded(outcome.query()).forEach(workingState::remove);
     state.all(PublishedSnapshot.class, outcome.query()).forEach(workingState::remove);
   }
 
-  /** Deletes an analyst's expendable queries until so many bytes are freed, or none is left. */
+  /** Evicts an analyst's queries until so many bytes will be freed, or none may go. */
   public void freeResults(String analyst, long bytes, LongUnaryOperator bytesOfQuery) {
-    retention.toFree(analyst, bytes, bytesOfQuery).forEach(this::forget);
+    retention.toFree(analyst, bytes, bytesOfQuery).forEach(this::evict);
+  }
+
+  private void evict(QueryOutcome outcome) {
+    if (outcome.hasAnswer()) {
+      archive.accept(outcome);
+    } else {
+      forget(outcome);
+    }
+  }
+
+  /** Small answers share a table, which loses each file with the last answer in that file. */
+  private void removeUnusedAnswerFiles() {
+    Stream.concat(
+            state.all(QueryOutcome.class).stream().flatMap(QueryOutcome::slices),
+            state.all(ArchivedQueries.class).stream().map(ArchivedQueries::records))
+        .map(AnswerFile.Slice::part)
+        .collect(Collectors.groupingBy(Part::table, TreeMap::new, Collectors.toSet()))
+        .forEach((table, used) -> {
+          List<Part> parts = state.hasTable(table) ? state.parts(table) : List.of();
+          if (used.size() < parts.size()) {
+            workingState.put(new TableParts(table, parts.stream().filter(used::contains).toList()));
+          }
+        });
   }
 
   public AnswerRetention retention() {
@@ -147,7 +177,7 @@ public final class CatalogueGc {
   private boolean isOfKeptQuery(RequestReceipt receipt) {
     return state
         .find(SubmissionEntry.class, receipt.id())
-        .map(query -> RequestReceipt.name("submit", query.caller(), query.request().requestId()))
+        .map(SubmissionEntry::receipt)
         .equals(Optional.of(receipt.request()));
   }
 
@@ -178,7 +208,7 @@ public final class CatalogueGc {
     state
         .all(PublishedSnapshot.class)
         .forEach(published -> tables.addAll(published.tables().values()));
-    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.tables()));
+    tables.addAll(state.answerTables());
     return tables;
   }
 

@@ -8,6 +8,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
@@ -176,6 +177,12 @@ public final class DatasetBudget {
           state.get(SubmissionEntry.class, outcome.query()).caller().analyst(),
           outcome.slices().mapToLong(slice -> slice.extent().bytes()).sum() * state.view().copies()
               + newFileBytes(outcome.answers().values(), counted));
+    }
+    for (ArchivedQueries archive : state.all(ArchivedQueries.class)) {
+      answerFiles.add(
+          archive.analyst(),
+          archive.records().part().bytes() * state.view().copies()
+              + newFileBytes(archive.stagedTables(), counted));
     }
   }
 

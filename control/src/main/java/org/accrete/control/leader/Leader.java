@@ -64,6 +64,7 @@ public final class Leader {
   private final RelationReads reads;
   private final QueryManager queries;
   private final CatalogueGc catalogueGc;
+  private final ArchiveReader archives;
   private final ReplicationPolicy replication;
   private final StageDecisions decisions;
   private final PendingRequests requests;
@@ -93,7 +94,8 @@ public final class Leader {
     saves = new SavedRelations(workingState, datasets);
     tags = new Tags(workingState, datasets);
     replication = new ReplicationPolicy(workingState, replicaTracker);
-    catalogueGc = new CatalogueGc(workingState);
+    catalogueGc = new CatalogueGc(workingState, queries::archive);
+    archives = new ArchiveReader(context, workingState);
     loads =
         new LoadManager(
             workingState,
@@ -194,10 +196,15 @@ public final class Leader {
     requireClientsHistory(call);
     IfMatch ifMatch = call.origin().map(Origin::ifMatch).orElse(IfMatch.NOT_REQUIRED);
     Supplier<DeferredReply> begin = () -> begin(from, request, ifMatch);
+    Optional<Change> change = Change.of(request, call.origin());
     DeferredReply reply =
-        Change.of(request, call.origin())
-            .map(change -> ledger.once(change, begin, id -> repeat(request, id)))
-            .orElseGet(begin);
+        archives.recalling(
+            request,
+            change,
+            () ->
+                change
+                    .map(each -> ledger.once(each, begin, id -> repeat(request, id)))
+                    .orElseGet(begin));
     return () -> {
       Optional<LeaderReply> ready = reply.poll();
       ready.ifPresent(_ -> requireRightFolders(call));
@@ -340,7 +347,10 @@ public final class Leader {
       case LeaderRequest.ListQueries r -> DeferredReply.of(queries.list(r.after(), r.mostBytes()));
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case LeaderRequest.Forget r ->
-          done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogueGc::forget));
+          done(() -> {
+            queries.toForget(r.caller(), r.query()).ifPresent(catalogueGc::forget);
+            archives.forget(r.caller(), r.query());
+          });
       case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.caller(), r.query());
       case LeaderRequest.FindSnapshot r ->
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));

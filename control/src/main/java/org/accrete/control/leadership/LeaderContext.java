@@ -2,8 +2,10 @@ package org.accrete.control.leadership;
 
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.message.ControlSender;
@@ -14,6 +16,7 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.port.FusedQueries;
 import org.accrete.runtime.port.StageProgress;
 
@@ -25,6 +28,7 @@ import org.accrete.runtime.port.StageProgress;
  * @param controlThread runs a task in a later step of the control agent; safe for any thread
  * @param planningPool for compiling and planning, which must not hold up heartbeats
  * @param progress by stage, what this node's engine knows
+ * @param answerFiles reads the bytes of a file that {@code fusedQueries} has published
  */
 public record LeaderContext(
     NodeIdentity self,
@@ -42,4 +46,5 @@ public record LeaderContext(
     PlanningPool planningPool,
     LongFunction<Optional<StageProgress>> progress,
     FusedQueries fusedQueries,
+    Function<Part, CompletableFuture<byte[]>> answerFiles,
     Consumer<String> log) {}

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
@@ -177,6 +178,20 @@ public final class WorkingState {
 
   public void remove(CatalogueEntry entry) {
     edit(entry.key(), Optional.empty());
+  }
+
+  /** Lets a reader see further entries, which are never logged. It must not edit them. */
+  public <T> T showing(List<CatalogueEntry> entries, Supplier<T> reader) {
+    List<CatalogueEntry> absent =
+        entries.stream()
+            .filter(each -> state.find(CatalogueEntry.class, each.key()).isEmpty())
+            .toList();
+    absent.forEach(state::put);
+    try {
+      return reader.get();
+    } finally {
+      absent.forEach(each -> state.remove(each.key()));
+    }
   }
 
   private void edit(EntryKey key, Optional<CatalogueEntry> entry) {

@@ -111,26 +111,31 @@ public sealed interface LeaderRequest {
 
   record ExplainRefresh(Caller caller, String dataset, long recipe) implements LeaderRequest {}
 
-  record Await(long query, long timeoutNanos) implements LeaderRequest {}
+  record Await(long query, long timeoutNanos) implements AboutQuery {}
 
-  record FindSubmission(long query) implements LeaderRequest {}
+  /** A request that needs the record of one query. */
+  sealed interface AboutQuery extends LeaderRequest {
+    long query();
+  }
+
+  record FindSubmission(long query) implements AboutQuery {}
 
   /** Asks for a page of the queries with higher ids. */
   record ListQueries(long after, long mostBytes) implements LeaderRequest {}
 
-  record Cancel(Caller caller, long query) implements LeaderRequest {}
+  record Cancel(Caller caller, long query) implements AboutQuery {}
 
   record Forget(Caller caller, long query) implements LeaderRequest {}
 
-  record TakeSnapshot(Caller caller, long query) implements LeaderRequest {}
+  record TakeSnapshot(Caller caller, long query) implements AboutQuery {}
 
-  record FindSnapshot(long query, long sequence) implements LeaderRequest {}
+  record FindSnapshot(long query, long sequence) implements AboutQuery {}
 
-  record FindResult(long query) implements LeaderRequest {}
+  record FindResult(long query) implements AboutQuery {}
 
-  record FindProfile(long query) implements LeaderRequest {}
+  record FindProfile(long query) implements AboutQuery {}
 
-  record FindTimeline(long query) implements LeaderRequest {}
+  record FindTimeline(long query) implements AboutQuery {}
 
   record FindPolicy() implements LeaderRequest {}
 

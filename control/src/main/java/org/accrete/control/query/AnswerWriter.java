@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * is committed before any file has it, so no other leader's file can have the same name.
  */
 final class AnswerWriter {
-  /** A table's files stay until the last of their answers is deleted. */
+  /** A table's list of files is logged again with each file. */
   private static final int FILES_PER_TABLE = 64;
 
   private static final long FILE_BYTES = 1 << 20;
@@ -44,9 +44,6 @@ final class AnswerWriter {
   private static final long FIRST_PATIENCE_MILLIS = 250;
 
   private static final int MOST_WRITES = 5;
-
-  /** An unused table is closed, so that nodes can delete the files that were given up. */
-  private static final long IDLE_MILLIS = 2_000;
 
   /** One query's encoded relations. */
   private static final class Answer {
@@ -82,13 +79,17 @@ final class AnswerWriter {
   /** Bounded by the attempts that {@link SmallQueries} lets run. */
   private final Deque<Answer> waiting = new ArrayDeque<>();
 
+  /** An unused table is closed, so that nodes can delete the files that were given up. */
+  private final long idleMillis;
+
   private @Nullable OpenTable table;
   private @Nullable Write write;
   private List<NodeId> slowHolders = List.of();
   private long usedAtMillis;
   private int turn;
 
-  AnswerWriter(LeaderContext context, WorkingState workingState) {
+  AnswerWriter(LeaderContext context, WorkingState workingState, long idleMillis) {
+    this.idleMillis = idleMillis;
     this.context = context;
     this.workingState = workingState;
     state = workingState.state();
@@ -141,7 +142,7 @@ final class AnswerWriter {
     if (table != null
         && (table.files == FILES_PER_TABLE
             || table.epoch != state.epoch().number()
-            || (waiting.isEmpty() && workingState.millis() - usedAtMillis > IDLE_MILLIS))) {
+            || (waiting.isEmpty() && workingState.millis() - usedAtMillis > idleMillis))) {
       workingState.remove(new OpenAnswerTable(table.id));
       table = null;
     }

@@ -17,7 +17,6 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.PublishedSnapshot;
-import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
@@ -79,7 +78,7 @@ final class LostTableHandler {
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
     state.all(TablePin.class).forEach(pin -> pin.tables().forEach(lost::remove));
     state.all(Rewrite.class).forEach(rewrite -> rewrite.tables().forEach(lost::remove));
-    state.all(QueryOutcome.class).forEach(outcome -> outcome.tables().forEach(lost::remove));
+    lost.removeAll(state.answerTables());
     runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
     keepIfNotDerivable(runs, lost);
     // No query uses these, and they could not be rebuilt for the next.

@@ -70,6 +70,7 @@ public final class QueryManager implements ClusteringQueries {
   private final SubmissionIntake intake;
   private final RefreshManager refreshes;
   private final RecipeLookups recipeLookups;
+  private final ArchiveWriter archiveWriter;
   private long recountAtMillis;
 
   public QueryManager(
@@ -82,6 +83,7 @@ public final class QueryManager implements ClusteringQueries {
     this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
+    archiveWriter = new ArchiveWriter(context, workingState);
     recipeLookups = new RecipeLookups(workingState, context.scheduler());
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);
@@ -125,8 +127,14 @@ public final class QueryManager implements ClusteringQueries {
     rebuilder.step();
   }
 
+  /** Has an ended query moved out of the catalogue, into a file. */
+  public void archive(QueryOutcome outcome) {
+    archiveWriter.offer(outcome);
+  }
+
   /** Now and then counts what queries hold, and takes any excess from those who hold most. */
   public void enforceBudget(CatalogueGc catalogueGc) {
+    archiveWriter.step(catalogueGc);
     if (workingState.millis() >= recountAtMillis) {
       recountAtMillis =
           workingState.millis()

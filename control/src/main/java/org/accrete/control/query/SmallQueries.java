@@ -45,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * tries again.
  */
 final class SmallQueries {
+  private static final long IDLE_TABLE_MILLIS = 2_000;
+
   private static final long MOST_PLANNING_MILLIS = 5_000;
 
   /** If no attempt has ended by then, another node makes one too, and gets twice as long. */
@@ -88,7 +90,7 @@ final class SmallQueries {
     state = workingState.state();
     plans = new FusedPlanCache(context, state);
     demand = new IndexDemand(workingState, context.fusedQueries().budgetRows());
-    writer = new AnswerWriter(context, workingState);
+    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS);
   }
 
   /** Takes on a query that has begun no stage, unless its answers must become tables. */

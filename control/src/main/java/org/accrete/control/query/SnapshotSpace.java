@@ -12,7 +12,6 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.PublishedSnapshot;
-import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
@@ -126,7 +125,7 @@ final class SnapshotSpace {
     Set<Long> tables = new HashSet<>();
     state.all(SealedWork.class).forEach(work -> tables.addAll(work.heldTables()));
     state.all(RunningStage.class).forEach(stage -> tables.addAll(stage.inputs()));
-    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.tables()));
+    tables.addAll(state.answerTables());
     state.all(DatasetEntry.class).forEach(dataset -> tables.addAll(dataset.tables()));
     state.all(SubmissionEntry.class).forEach(query -> tables.addAll(query.storedTables()));
     return tables;

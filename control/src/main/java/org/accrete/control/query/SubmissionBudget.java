@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
@@ -97,6 +98,12 @@ final class SubmissionBudget {
         ended.add(analyst, bytes);
       }
     }
+    for (ArchivedQueries archive : state.all(ArchivedQueries.class)) {
+      long bytes = state.bytesOf(archive) + newBytes(archive.tables(), charged);
+      bytesByQuery.put(archive.first(), bytes);
+      charge(archive.analyst(), bytes);
+      ended.add(archive.analyst(), bytes);
+    }
     for (SnapshotWatermark watermark : state.all(SnapshotWatermark.class)) {
       Set<Long> unpublished = new HashSet<>(watermark.tables().values());
       state
@@ -174,6 +181,9 @@ final class SubmissionBudget {
                 .toList(),
             each -> each.caller().analyst(),
             each -> bytesOf(each.query()));
+    state
+        .all(ArchivedQueries.class)
+        .forEach(each -> kept.add(each.analyst(), bytesOf(each.first())));
   }
 
   /** Whether, as of the last count, this capacity would cost no answer and no running query. */

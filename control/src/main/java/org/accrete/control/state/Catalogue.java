@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterPolicy;
@@ -132,6 +133,13 @@ public final class Catalogue {
         EntryKind.SNAPSHOT_WATERMARK);
   }
 
+  /** The entries that an ended query has to itself, apart from its snapshots. */
+  public List<CatalogueEntry> entriesOfEnded(long query) {
+    return Stream.of(EntryKind.OUTCOME, EntryKind.SUBMISSION, EntryKind.HISTORY, EntryKind.TIMELINE)
+        .flatMap(kind -> find(CatalogueEntry.class, EntryKey.of(kind, query)).stream())
+        .toList();
+  }
+
   /** What a table's entries take on a coordinator's heap. */
   public long tableBytes(long table) {
     return bytesOf(table, EntryKind.TABLE_PARTS, EntryKind.DESCRIPTION, EntryKind.IRREPLACEABLE);
@@ -171,6 +179,14 @@ public final class Catalogue {
   /** What the recipe of this version takes on the heap, if there is one. */
   public long recipeBytes(long version) {
     return bytesOf(version, EntryKind.RECIPE);
+  }
+
+  /** The tables that hold the answers of ended queries. */
+  public Set<Long> answerTables() {
+    Set<Long> tables = new TreeSet<>();
+    all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.tables()));
+    all(ArchivedQueries.class).forEach(archive -> tables.addAll(archive.tables()));
+    return tables;
   }
 
   public boolean hasTable(long table) {

@@ -13,6 +13,7 @@ public sealed interface CatalogueEntry
         FixedPartitions,
         OpenAnswerTable,
         SharedProgram,
+        ArchivedQueries,
         HistoryConflict,
         Member,
         ReplicaSet,

@@ -61,6 +61,8 @@ public enum EntryKind {
   OPEN_ANSWER_TABLE(OpenAnswerTable.class, true),
   @Tag(71)
   SHARED_PROGRAM(SharedProgram.class, false),
+  @Tag(72)
+  ARCHIVE(ArchivedQueries.class, false),
   @Tag(30)
   POLICY(PolicyEntry.class, true),
   @Tag(31)

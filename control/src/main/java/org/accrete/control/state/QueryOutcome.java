@@ -4,7 +4,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryResult;
@@ -103,10 +105,11 @@ public record QueryOutcome(
   }
 
   public QueryOutcome with(Map<String, SavedAnswer> saved) {
-    return with(saved, reportedAtMillis);
+    return with(smallAnswers, saved, reportedAtMillis);
   }
 
-  private QueryOutcome with(Map<String, SavedAnswer> saved, long reportedAt) {
+  private QueryOutcome with(
+      Map<String, SmallAnswer> small, Map<String, SavedAnswer> saved, long reportedAt) {
     return new QueryOutcome(
         query,
         state,
@@ -115,14 +118,25 @@ public record QueryOutcome(
         answers,
         sequence,
         notes,
-        smallAnswers,
+        small,
         sharedProgram,
         saved,
         reportedAt);
   }
 
   public QueryOutcome reportedAt(long millis) {
-    return with(savedAnswers, millis);
+    return with(smallAnswers, savedAnswers, millis);
+  }
+
+  /** The same rows, in other slices. */
+  public QueryOutcome moved(UnaryOperator<AnswerFile.Slice> move) {
+    Map<String, SmallAnswer> moved = new TreeMap<>(smallAnswers);
+    moved.replaceAll((_, old) -> new SmallAnswer(old.rows, old.digest, old.slice.map(move)));
+    return with(moved, savedAnswers, reportedAtMillis);
+  }
+
+  public boolean hasAnswer() {
+    return !answers.isEmpty() || !smallAnswers.isEmpty();
   }
 
   /** The tables that hold the answer, shared or not. */

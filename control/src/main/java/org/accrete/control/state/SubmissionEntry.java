@@ -51,6 +51,11 @@ public record SubmissionEntry(
                 target.refreshed().map(Baseline::inputs)));
   }
 
+  /** The name of its {@link RequestReceipt}. */
+  public String receipt() {
+    return RequestReceipt.name("submit", caller, request.requestId());
+  }
+
   public List<Long> storedTables() {
     return stored.values().stream().flatMap(List::stream).toList();
   }

@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
@@ -22,7 +25,6 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CatalogueGcTest {
@@ -32,7 +34,9 @@ class CatalogueGcTest {
   private final ManualClock clock = new ManualClock();
   private final WorkingState workingState = UncommittedState.of(clock);
   private final Catalogue state = workingState.state();
-  private final CatalogueGc catalogueGc = new CatalogueGc(workingState);
+  private final Set<Long> toArchive = new TreeSet<>();
+  private final CatalogueGc catalogueGc =
+      new CatalogueGc(workingState, outcome -> toArchive.add(outcome.query()));
 
   @Test
   void aResultAndItsTableAreKeptForAWeekAndNoLonger() {
@@ -49,35 +53,32 @@ class CatalogueGcTest {
   }
 
   @Test
-  void beyondAThousandTheOldestCheapOnesGoOnceTheyAreAMinuteOld() {
-    List<Long> dear = complete(3, DEAR);
-    List<Long> cheap = complete(1002, CHEAP);
+  void beyondAThousandTheOldestCheapOnesAreArchivedOnceTheyAreAMinuteOld() {
+    complete(3, DEAR);
+    List<Long> cheap = complete(1300, CHEAP);
     sweepAfter(Duration.ofMinutes(1));
-    assertEquals(1005, results().size());
+    assertEquals(Set.of(), toArchive);
 
     sweepAfter(Duration.ofSeconds(10));
-    assertEquals(dear, results().subList(0, 3));
-    assertEquals(cheap.subList(2, 1002), results().subList(3, results().size()));
+    assertEquals(Set.copyOf(cheap.subList(0, 300)), toArchive);
   }
 
   @Test
-  void noAnswerGoesEarlyUntilAMinuteAfterItsOwnerHasHeardOfIt() {
-    List<Long> detached = completeUnseen("ada", 1010, CHEAP);
+  void noAnswerIsArchivedUntilAMinuteAfterItsOwnerHasHeardOfIt() {
+    List<Long> detached = completeUnseen("ada", 1300, CHEAP);
     detached.forEach(query -> tell("bob", query));
     sweepAfter(Duration.ofDays(6));
     detached.forEach(query -> tell("ada", query));
     sweepAfter(Duration.ofMinutes(1));
     assertEquals(detached, results());
+    assertEquals(Set.of(), toArchive);
   }
 
   @Test
   void cheapAnswersThatWereSeenAreKeptForAWeekToo() {
-    complete(1001, CHEAP);
+    complete(6001, CHEAP);
     sweepAfter(Duration.ofDays(1));
-    ExpectedFailure.of(
-        "bugs/answers-vanish-early.md",
-        "but was: <1000>",
-        () -> assertEquals(1001, results().size()));
+    assertEquals(6001, results().size());
   }
 
   @Test
@@ -103,19 +104,19 @@ class CatalogueGcTest {
   @Test
   void anAnalystLosesNoResultToTheNumberOfAnothers() {
     List<Long> veras = complete("vera", 900, CHEAP);
-    complete("bob", 1010, CHEAP);
+    List<Long> bobs = complete("bob", 1300, CHEAP);
     sweepAfter(Duration.ofMinutes(2));
-    assertEquals(1900, results().size());
+    assertEquals(Set.copyOf(bobs.subList(0, 300)), toArchive);
     assertEquals(veras, results().subList(0, 900));
   }
 
   @Test
-  void beyondFiveThousandOnlyThoseWhoHaveMostLoseAny() {
+  void beyondFiveThousandOnlyThoseWhoHaveMostHaveAnyArchived() {
     List<Long> veras = complete("vera", 200, CHEAP);
-    IntStream.range(0, 6).forEach(analyst -> complete("busy" + analyst, 900, CHEAP));
+    IntStream.range(0, 8).forEach(analyst -> complete("busy" + analyst, 900, CHEAP));
     sweepAfter(Duration.ofMinutes(2));
-    assertEquals(5000, results().size());
-    assertEquals(veras, results().subList(0, 200));
+    assertEquals(5000, results().size() - toArchive.size());
+    assertTrue(Collections.disjoint(veras, toArchive));
   }
 
   /** Records queries that start together and take this long. Each answer has its query's id. */

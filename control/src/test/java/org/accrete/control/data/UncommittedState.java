@@ -73,6 +73,7 @@ public final class UncommittedState {
         new PlanningPool(clock, Runnable::run),
         _ -> Optional.empty(),
         FusedQueries.NONE,
+        _ -> new CompletableFuture<>(),
         _ -> {});
   }
 }

@@ -81,7 +81,9 @@ final class LeaderFixture implements Consensus {
   private static final long LISTENING_MILLIS = 500;
 
   /** What the next leader has for small queries. */
-  FusedQueries fusedQueries = FusedQueries.NONE;
+  FusedQueries fusedQueries = new KeptAnswerFiles(this);
+
+  final Map<Part, byte[]> answerFiles = new HashMap<>();
 
   /** Whether the log commits anything. */
   boolean quorum = true;
@@ -222,6 +224,9 @@ final class LeaderFixture implements Consensus {
         new PlanningPool(clock, tasks::add),
         _ -> progress,
         fusedQueries,
+        part ->
+            CompletableFuture.completedFuture(answerFiles.get(part))
+                .thenApply(Objects::requireNonNull),
         news -> {
           if (news.startsWith("internal error")) {
             onDefect.accept(news);

@@ -24,17 +24,33 @@ public final class AnswerFile {
 
     /** The block, given these {@link #rows} of the part. */
     public RowBlock decode(RowBlock words) {
-      ByteBuffer encoded = ByteBuffer.allocate(rows() * Long.BYTES);
-      encoded.asLongBuffer().put(words.columns()[0], 0, rows());
-      return RowBlock.decode(Arrays.copyOf(encoded.array(), bytes), new SymbolDictionary());
+      return RowBlock.decode(Arrays.copyOf(bytesOf(words), bytes), new SymbolDictionary());
+    }
+
+    /** The block's bytes, given those of the whole file. */
+    public byte[] within(byte[] file) {
+      return Arrays.copyOfRange(file, firstRow * Long.BYTES, firstRow * Long.BYTES + bytes);
     }
   }
 
   /** One block of a file that has been written. */
-  public record Slice(@Tag(1) Part part, @Tag(2) Extent extent) {}
+  public record Slice(@Tag(1) Part part, @Tag(2) Extent extent) {
+    /** A later block of the file, whose extent is counted from the end of this one. */
+    public Slice following(Extent later) {
+      return new Slice(
+          part, new Extent(extent.firstRow + extent.rows() + later.firstRow, later.bytes));
+    }
+  }
 
   private final List<byte[]> blocks = new ArrayList<>();
   private int rows;
+
+  /** The bytes that some rows of the part hold. */
+  public static byte[] bytesOf(RowBlock words) {
+    ByteBuffer bytes = ByteBuffer.allocate(words.rows() * Long.BYTES);
+    bytes.asLongBuffer().put(words.columns()[0], 0, words.rows());
+    return bytes.array();
+  }
 
   public Extent add(byte[] block) {
     Extent extent = new Extent(rows, block.length);
@@ -48,14 +64,17 @@ public final class AnswerFile {
   }
 
   public TableImage write(Memory memory) {
+    return TableImage.unordered(words(), memory);
+  }
+
+  /** The rows of its part. */
+  public RowBlock words() {
     ByteBuffer all = ByteBuffer.allocate(rows * Long.BYTES);
     for (byte[] block : blocks) {
       all.put(block).position(Math.ceilDiv(all.position(), Long.BYTES) * Long.BYTES);
     }
     long[] words = new long[rows];
     all.flip().asLongBuffer().get(words);
-    return TableImage.unordered(
-        new RowBlock(List.of(Type.NUMBER), new long[][] {words}, rows, new SymbolDictionary()),
-        memory);
+    return new RowBlock(List.of(Type.NUMBER), new long[][] {words}, rows, new SymbolDictionary());
   }
 }

@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -36,6 +37,10 @@ final class LruCache<K, V> {
         || (values.size() > 1 && values.keySet().stream().mapToLong(bytesOf).sum() > mostBytes)) {
       values.pollFirstEntry();
     }
+  }
+
+  synchronized void removeIf(Predicate<K> unwanted) {
+    values.keySet().removeIf(unwanted);
   }
 
   private synchronized Optional<V> find(K key) {

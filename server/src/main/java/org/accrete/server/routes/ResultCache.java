@@ -111,6 +111,10 @@ final class ResultCache {
         () -> describe(request, await(service.result(query)), Duration.ZERO));
   }
 
+  void forget(long query) {
+    cache.removeIf(name -> name.query() == query);
+  }
+
   CachedResult snapshot(RouteRequest request, long query, long sequence) {
     Name name = new Name(query, sequence);
     CachedResult found =

@@ -1,0 +1,86 @@
+package org.accrete.control.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.wire.Tag;
+
+/**
+ * Ended queries of one analyst, whose records and small answers have moved from the catalogue to a
+ * file. Each takes eight bytes here.
+ *
+ * @param first the lowest id that it ever had
+ * @param last the highest
+ * @param index sorted; for each query, the hash of its receipt's name, and its id less the first
+ * @param endedAtMillis when the latest of them ended
+ * @param records their entries, as {@link CatalogueEdits}. The answers follow in the same file.
+ * @param staged the tables of those whose answers are not small
+ */
+@Tag(72)
+@SuppressWarnings("ArrayRecordComponent")
+public record ArchivedQueries(
+    @Tag(1) long first,
+    @Tag(2) long last,
+    @Tag(3) String analyst,
+    @Tag(4) long[] index,
+    @Tag(5) long endedAtMillis,
+    @Tag(6) AnswerFile.Slice records,
+    @Tag(7) List<StagedAnswer> staged)
+    implements CatalogueEntry {
+  /** One table of a query's answer. */
+  public record StagedAnswer(@Tag(1) long query, @Tag(2) long table) {}
+
+  /** An element of {@link #index}. */
+  public static long indexed(String receipt, long offset) {
+    return Hashing.bytes(receipt.getBytes(UTF_8)) << Integer.SIZE | Math.toIntExact(offset);
+  }
+
+  public LongStream queries() {
+    return Arrays.stream(index).map(this::queryOf);
+  }
+
+  public boolean has(long query) {
+    return first <= query && query <= last && queries().anyMatch(each -> each == query);
+  }
+
+  /** Takes what {@link #indexed} gives for a receipt and the offset 0. */
+  public boolean mayHaveReceipt(long hash) {
+    int found = Arrays.binarySearch(index, hash);
+    int next = found >= 0 ? found : -found - 1;
+    return next < index.length && index[next] >> Integer.SIZE == hash >> Integer.SIZE;
+  }
+
+  public ArchivedQueries without(long query) {
+    return new ArchivedQueries(
+        first,
+        last,
+        analyst,
+        Arrays.stream(index).filter(each -> queryOf(each) != query).toArray(),
+        endedAtMillis,
+        records,
+        staged.stream().filter(each -> each.query != query).toList());
+  }
+
+  public List<Long> stagedTables() {
+    return staged.stream().map(StagedAnswer::table).toList();
+  }
+
+  /** Those that it keeps alive. */
+  public List<Long> tables() {
+    return Stream.concat(Stream.of(records.part().table()), stagedTables().stream()).toList();
+  }
+
+  private long queryOf(long element) {
+    return first + (int) element;
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.ARCHIVE, first);
+  }
+}
