@@ -45,12 +45,32 @@ TLS was slower in every turn, by about 0.08 s, which is less than the 0.3 s that
 - **The Java client speaks HTTP on a socket of its own.** A check before the request is worthless with `HttpURLConnection`: when a kept
   connection has died it connects again without saying so, and that is exactly when the port may have changed hands. It has no socket factory for plain HTTP.
 - **The API's example gives curl its token through a pipe.** As an argument, any user could read it with `ps`.
-- **The console** challenges a node just before it sends a body. Its tab used to store the whole token, which a listener's page could read after a
-  reload, since the origin is the same. It now stores the token that is bound to its own node, and exchanges that for the whole one as it loads.
+- **The console** at first challenged a node just before it sent a body, and stored only the token that was bound to its own node.
 
-**What remains.** A browser chooses its own connections, so a port that changes hands between the console's challenge and its request gets that
-request. The console's reads name data sets and queries unchallenged. A listener can also serve a false console, which can read the draft or ask for a token.
-Only `--tls` prevents these.
+## The console
+
+That left the console open. A browser chooses its own connections, so a port that changed hands between the console's challenge and its request got that
+request, and reads named data sets and queries unchallenged. After a reload the listener served the page itself, which could read the draft or ask for a token.
+By reading, it could also have left a service worker behind, to take the code of a later, genuine link.
+
+Nothing that a page does can help once the impostor serves the page. These were weighed on paper:
+
+| | against |
+| --- | --- |
+| TLS by default | The user accepts a warning for the real certificate, and the impostor's warning looks the same. |
+| A service worker that keeps the real page | The browser asks the port for a newer worker at each visit. |
+| A secret host name under `.localhost` | A reload tells it to the impostor. |
+| An encrypted draft, and no field for a token | A false editor still gets what is typed into it. |
+
+**The fix** takes the page off the port.
+
+- `accrete console` and Python fetch the console as one file, over their challenged connection, and save it in `~/.accrete/console`. The link is a `file:` address.
+- Over plain loopback a node serves only a notice, with no script and no field. Its own links use `https://`, for a browser on another machine.
+- The page encrypts each request's target and body with a key that follows from the token. This replaced its challenge before a body, and the exchange of a stored bound token.
+- A link's code is signed with its token. Otherwise an impostor could answer the link with a token of its own, and so choose the key. The first draft of this fix had that hole.
+
+**The cost.** A browser behind a tunnel, or one that may not read hidden folders, now meets a certificate warning, and is only as safe as its user's check of that certificate.
+A notebook cannot open a `file:` link by a click, so it must be pasted. Only Chromium was tried.
 
 **Test.** `AccessTest` (`aTokenThatCurlSendsToADeadNodesPortIsGoodNowhere`, `whoeverTakesOverANodesPortIsSentNoRequest` and the impostor's tests),
-`test_connection.py`, `AuthenticatorTest` for an expired token, and `test_console.py` and `test_console_inputs.py` for the console.
+`test_connection.py`, `AuthenticatorTest` for an expired token, and `test_console_impostor.py`, in which a mock takes the port of a killed node, for the console.

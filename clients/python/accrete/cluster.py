@@ -9,7 +9,7 @@ import uuid
 import warnings
 from pathlib import Path
 
-from . import backups, blocks, command, programs, refreshes, selections, whereabouts
+from . import backups, blocks, command, console, programs, refreshes, selections, whereabouts
 from .connection import Connection, change, path
 from .dataset import Dataset
 from .errors import Forbidden, InputError, NotFound
@@ -63,7 +63,7 @@ class Cluster:
 
     def console(self):
         """A link that signs one browser in to the console, within five minutes."""
-        return self._connection.json("POST", "invitations")["url"]
+        return console.link(self._connection)
 
     def stop(self):
         """Ends a local cluster's processes. Its data stays."""

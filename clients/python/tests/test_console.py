@@ -33,21 +33,33 @@ def test_the_token_goes_to_no_other_machine_in_plain_text(browser, cluster):
 
 
 TAMPERED = """
-  const [code, path, body, place, sound, damaged] = arguments;
-  const api = await import("/api.js");
-  await api.redeem(code);
+  const [path, body, place, sound, damaged] = arguments;
+  const api = await import("api.js");
   const send = fetch;
+  // The page's own polling is held for good, so that the only request left is this one.
+  await new Promise((held) => (window.fetch = () => new Promise(held.bind(null, true))));
   let struck = false;
   const strike = (at, text) => {
     if (struck || at !== place || !text?.includes(sound)) return text;
     struck = true;
     return text.replace(sound, damaged);
   };
+  // The cipher keeps each byte's place, after 12 of its own. A flipped bit turns a 2 into a 3.
+  const flip = (at, bytes, text) => {
+    if (struck || at !== place) return bytes;
+    struck = true;
+    bytes[12 + text.indexOf(sound) + sound.indexOf("2")] ^= 1;
+    return bytes;
+  };
   window.fetch = async (url, request) => {
-    const reply = await send(strike("target", `${url}`), {
-      ...request,
-      body: strike("body", request.body),
-    });
+    const target = request.headers?.["Accrete-Target"];
+    if (!target) return send(url, request);
+    const bytes = target.match(/../g).map((pair) => parseInt(pair, 16));
+    request.headers["Accrete-Target"] = flip("target", bytes, `/api/v1/${path}`)
+      .map((byte) => byte.toString(16).padStart(2, "0"))
+      .join("");
+    if (body) flip("body", new Uint8Array(request.body), JSON.stringify(body));
+    const reply = await send(url, request);
     const text = strike("reply", await reply.text());
     const forged = strike("impostor", text) !== text;
     return forged ? refusalOf(url) : new Response(text, reply);
@@ -60,12 +72,11 @@ TAMPERED = """
 
 
 def tampered(browser, cluster, path, body, *change):
-    """Makes one request with the console's code, from a page that makes none of its own."""
-    origin, code = cluster.console().split("#invitation=")
-    browser.driver.get(origin + "health")
+    """Makes one request with the console's code."""
+    browser.sign_in(cluster)
     browser.driver.set_script_timeout(180)
     script = f"return (async () => {{ {TAMPERED} }})()"
-    return browser.driver.execute_script(script, code, path, body, *change)
+    return browser.driver.execute_script(script, path, body, *change)
 
 
 @pytest.mark.parametrize(
@@ -82,7 +93,7 @@ def test_neither_damage_nor_a_forged_refusal_changes_what_is_read(browser, plain
 
 
 def test_a_damaged_program_is_not_run(browser, plain):
-    program = {"name": "ω", "text": ".decl n(x: number) .output n  n(2)."}
+    program = {"text": ".decl n(x: number) .output n  n(2).", "name": "ω"}
     submission = {"request_id": "damaged", "program": program}
     query = tampered(browser, plain, "queries", submission, "body", "n(2)", "n(3)")
     assert plain.attach(query["id"]).wait()["n"].tolist() == [(2,)]

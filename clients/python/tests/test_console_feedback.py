@@ -158,7 +158,7 @@ def test_every_stage_is_named_in_full(browser, plain):
 
 
 MANY_NODES = """
-  const { tracks } = await import("/query/tracks.js");
+  const { tracks } = await import("query/tracks.js");
   const nodes = Array.from({ length: 100 }, (_, n) => `node${n}`);
   const busy = nodes.map((_, n) => (n === 70 ? 1 : 0.1));
   const samples = [1, 2, 3].map((s) => ({ at_seconds: s, facts_per_second: 1, pending: 1, busy }));

@@ -1,12 +1,7 @@
 """The console runs what it shows, and shows what a query ran on."""
 
-import os
-import signal
-
 import pytest
-from support import copying, eventually
-
-import accrete
+from support import copying
 
 PICK = """.param least: number = 0
 .param label: symbol = "plain"
@@ -132,37 +127,3 @@ def test_different_symbols_look_different(browser, plain):
     shown = set(browser.driver.execute_script(script))
     assert len(shown) == len(symbols)
     assert {"a b", '"a  b"', '"a\\u{a0}b"', '"\\xe4"', '""', '"e\\u{301}"'} <= shown
-
-
-TAKEN_OVER = """
-  const api = await import("/api.js");
-  await api.redeem(arguments[0]);
-  await api.get("limits");
-  const bodies = [];
-  window.fetch = async (_, request) => (bodies.push(request.body), new Response("{}"));
-  await api.post("check", { name: "secret.dl", text: "" }).catch(() => {});
-  return [bodies.length > 0, bodies.filter(Boolean)];
-"""
-
-
-def test_whoever_takes_over_a_nodes_port_is_sent_no_program(browser, plain):
-    origin, code = plain.console().split("#invitation=")
-    browser.driver.get(origin + "health")
-    script = f"return (async () => {{ {TAKEN_OVER} }})()"
-    assert browser.driver.execute_script(script, code) == [True, []]
-
-
-def test_the_tab_stores_nothing_that_outlives_its_node(browser, doomed, tmp_path):
-    def stored():
-        return browser.driver.execute_script("return sessionStorage.getItem('token')")
-
-    link = browser.sign_in(doomed)
-    before = stored()
-    assert (tmp_path / "cluster/credentials/operator.token").read_text().strip() != before
-
-    os.kill(next(n["pid"] for n in doomed.status()["nodes"] if n["id"] in link), signal.SIGKILL)
-    browser.sees("#health", "3 of 4 nodes up")
-    accrete.start(tmp_path / "cluster")
-    eventually(lambda: stored() != before)
-    browser.driver.refresh()
-    browser.sees("#health", "4 of 4 nodes up")

@@ -1,21 +1,32 @@
 // The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
 // the next node. The token never enters an address.
 
-import { bindToNode, expectedProof, isSafeToAsk, mustBeNode } from "./bound-token.js";
+import { bindToNode, concealed, expectedProof, isSafeToAsk, isTokenOf } from "./bound-token.js";
 import { checkedFetch } from "./checksum.js";
 
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
 
+const NOT_A_NODE = "the answer is not from a node of this cluster";
+
 const SILENCE_MILLIS = 1500;
 const COSTLY_SILENCE_MILLIS = 30_000;
 
-/** Those that failed come last. */
-const origins = new Set([location.origin]);
-const boundTokens = new Map();
+/** The node that served the page or, for a page that is a file, the one that its link names. */
+export const home =
+  location.protocol === "file:"
+    ? `http://${new URLSearchParams(location.search).get("node")}`
+    : location.origin;
 
-/** When this page's own node has restarted it is asked first again, which renews what is stored. */
-let ownPid;
+const [TOKEN_KEY, NODES_KEY] = [`token of ${home}`, `nodes of ${home}`];
+
+/** Those that failed come last. */
+const origins = new Set(
+  [home, ...(JSON.parse(sessionStorage.getItem(NODES_KEY)) ?? [])].filter(
+    (origin) => origin === location.origin || isSafeToAsk(origin),
+  ),
+);
+const boundTokens = new Map();
 
 export class Refusal extends Error {
   constructor(status, { kind, message, diagnostics = [] }) {
@@ -26,27 +37,12 @@ export class Refusal extends Error {
   }
 }
 
-let wholeToken;
-
-/**
- * Whoever takes this node's port can serve a page that reads the tab's storage. So without TLS the
- * storage holds only the token that is bound to this node's process, which `restore` exchanges.
- */
 export const token = {
-  get: () => wholeToken,
-  set: (value) => (wholeToken = value),
+  get: () => sessionStorage.getItem(TOKEN_KEY),
+  set: (value) => sessionStorage.setItem(TOKEN_KEY, value),
   /** The name that the token begins with. It means something only once a node has taken the token. */
-  holder: () => wholeToken.split(".").slice(0, -2).join("."),
-  forget() {
-    wholeToken = undefined;
-    sessionStorage.removeItem("token");
-  },
-  async restore() {
-    const stored = sessionStorage.getItem("token");
-    if (!stored?.includes(".~")) return token.set(stored);
-    const { url } = await ask(location.origin, "invitations", stored, { method: "POST" });
-    await redeem(url.split("#invitation=")[1]);
-  },
+  holder: () => token.get().split(".").slice(0, -2).join("."),
+  forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
 export const get = (path) => call("GET", path, undefined, SILENCE_MILLIS);
@@ -60,22 +56,17 @@ export const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).joi
 
 export async function survey() {
   const cluster = await get("cluster");
-  const named = cluster.nodes.map((node) => `${location.protocol}//${node.id}`);
+  const named = cluster.nodes.map((node) => `${new URL(home).protocol}//${node.id}`);
   for (const origin of named.filter(isSafeToAsk)) origins.add(origin);
-  const pid = cluster.nodes.find((node) => node.id === location.host)?.pid;
-  if (pid !== ownPid) putFirst(location.origin);
-  ownPid = pid;
+  sessionStorage.setItem(NODES_KEY, JSON.stringify(named));
   return cluster;
 }
 
-function putFirst(origin) {
-  const all = [origin, ...origins];
-  origins.clear();
-  for (const each of all) origins.add(each);
-}
-
+/** An impostor that could choose the token could also read the requests that it encrypts. */
 export async function redeem(code) {
-  token.set((await ask(location.origin, "invitations/redeem", code, { method: "POST" })).token);
+  const given = (await ask(home, "invitations/redeem", code, { method: "POST" })).token;
+  if (!(await isTokenOf(code, given, home))) throw new Error(NOT_A_NODE);
+  token.set(given);
 }
 
 async function call(method, path, body, silence) {
@@ -85,9 +76,10 @@ async function call(method, path, body, silence) {
   let kind;
   let doubted;
   for (const [origin, limit] of attempts) {
+    const attempt = new AbortController();
+    if (limit === COSTLY_SILENCE_MILLIS) abortIfFrozen(origin, attempt);
     try {
-      const signal = AbortSignal.timeout(limit);
-      if (body) await mustBeNode(token.get(), origin, newRequestId(), signal);
+      const signal = AbortSignal.any([AbortSignal.timeout(limit), attempt.signal]);
       const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, token.get());
       return await withToken(origin, signal, send);
     } catch (error) {
@@ -98,10 +90,19 @@ async function call(method, path, body, silence) {
       origins.delete(origin);
       origins.add(origin);
       if (error.kind === "no_quorum") break;
+    } finally {
+      attempt.abort();
     }
   }
   const message = `The cluster cannot answer now: ${reason}.`;
   throw doubted ?? new Refusal(UNAVAILABLE, { kind, message });
+}
+
+/** Costly work is waited for only at a node that answers other requests meanwhile. */
+function abortIfFrozen(origin, attempt) {
+  const probe = () => fetch(`${origin}/health`, { signal: AbortSignal.timeout(SILENCE_MILLIS) });
+  const timer = setInterval(() => probe().catch(() => attempt.abort()), SILENCE_MILLIS);
+  attempt.signal.addEventListener("abort", () => clearInterval(timer));
 }
 
 /** A node that has restarted refuses the token that was bound to its earlier process. */
@@ -124,11 +125,13 @@ async function withToken(origin, signal, send) {
 async function ask(origin, path, bearer, request, whole) {
   const challenge = newRequestId();
   const headers = { Authorization: `Bearer ${encodeURI(bearer)}`, "Accrete-Challenge": challenge };
-  const response = await checkedFetch(`${origin}/api/v1/${path}`, { ...request, headers });
+  const url = new URL(`${origin}/api/v1/${path}`);
+  const sent = await concealed(whole, bearer, url, { ...request, headers });
+  const response = await checkedFetch(sent.url, sent.request);
   const proof = await expectedProof(whole, origin, challenge);
   const unproven = proof && proof !== response.headers.get("Accrete-Proof");
   if (unproven && response.status !== UNAUTHENTICATED) {
-    throw new Error("the answer is not from a node of this cluster");
+    throw new Error(NOT_A_NODE);
   }
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Refusal(response.status, answer), { unproven });

@@ -1,6 +1,8 @@
 // Without TLS, any user of a machine can listen on a dead node's loopback port. So the token itself
 // is not sent there, and a reply must prove its origin: see "Tokens without TLS" in docs/reference/api.md.
 
+import { utf8 } from "./checksum.js";
+
 const LOOPBACK = /^(127(\.\d+){3}|\[::1\])$/;
 
 /** The address to which a token for this origin is bound, unless it is sent as it is. */
@@ -29,14 +31,29 @@ async function bind(token, address, nonce) {
   return `${token.slice(0, token.lastIndexOf(".") + 1)}~${await sign(token, `${address} ${nonce}`)}`;
 }
 
-/** Fails unless a node listens at this origin now. */
-export async function mustBeNode(token, origin, challenge, signal) {
-  const proof = await expectedProof(token, origin, challenge);
-  if (!proof) return;
-  const greeting = await bind(token, boundAddress(origin), "");
-  const headers = { Authorization: `Bearer ${encodeURI(greeting)}`, "Accrete-Challenge": challenge };
-  const response = await fetch(`${origin}/health`, { headers, signal });
-  if (response.headers.get("Accrete-Proof") !== proof) throw new Error("it is not a node");
+/** Encrypts a request's target and body, since the port may change hands at any moment. */
+export async function concealed(token, bound, url, request) {
+  if (!token || !boundAddress(url.origin)) return { url, request };
+
+  const secret = await hmac(token, `encrypt ${bound}`);
+  const key = await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt"]);
+  const target = hex(await encrypt(key, url.pathname + url.search));
+  const headers = { ...request.headers, "Accrete-Target": target };
+  const body = request.body && (await encrypt(key, request.body));
+  return { url: `${url.origin}/api/v1/encrypted`, request: { ...request, headers, body } };
+}
+
+async function encrypt(key, text) {
+  const iv = crypto.getRandomValues(new Uint8Array(12));
+  const encrypted = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, utf8(text));
+  return new Blob([iv, encrypted]).arrayBuffer();
+}
+
+/** The second half of a link's code is the token's signature of the first. */
+export async function isTokenOf(code, token, origin) {
+  if (!boundAddress(origin)) return true;
+  const random = code.slice(0, 32);
+  return code === random + (await sign(token, `invitation ${random}`)).slice(0, 32);
 }
 
 /** What a node at this origin answers to the challenge, or undefined if it need not. */
@@ -45,10 +62,14 @@ export async function expectedProof(token, origin, challenge) {
   return address && token ? sign(token, `reply ${address} ${challenge}`) : undefined;
 }
 
-async function sign(token, text) {
-  const utf8 = (each) => new TextEncoder().encode(each);
-  const hmac = { name: "HMAC", hash: "SHA-256" };
-  const key = await crypto.subtle.importKey("raw", utf8(token), hmac, false, ["sign"]);
-  const signature = new Uint8Array(await crypto.subtle.sign(hmac, key, utf8(text)));
-  return [...signature].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+const sign = async (token, text) => hex(await hmac(token, text));
+
+async function hmac(token, text) {
+  const algorithm = { name: "HMAC", hash: "SHA-256" };
+  const key = await crypto.subtle.importKey("raw", utf8(token), algorithm, false, ["sign"]);
+  return crypto.subtle.sign(algorithm, key, utf8(text));
+}
+
+function hex(buffer) {
+  return [...new Uint8Array(buffer)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 }

@@ -7,14 +7,14 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
   return crc;
 });
 
-const utf8 = (text) => new TextEncoder().encode(text);
+export const utf8 = (text) => new TextEncoder().encode(text);
 
 /** Like `fetch`, but a damaged request has no effect, and a damaged reply is an error. */
 export async function checkedFetch(address, request) {
   const url = new URL(address);
   if (url.protocol === "https:") return fetch(url, request);
 
-  const body = utf8(request.body ?? "");
+  const body = new Uint8Array(await new Blob([request.body ?? ""]).arrayBuffer());
   if (body.length) url.search += `${url.search ? "&" : ""}crc32=${crc32(body)}`;
   const target = url.href.slice(url.origin.length);
   const checksum = crc32(utf8(`${request.method} ${target} ${body.length}`));

@@ -88,7 +88,5 @@ new MutationObserver(fitTables).observe(main, {
   characterData: true,
 });
 addEventListener("resize", fitTables);
-// If the node has restarted since, the page asks for a sign-in.
-await token.restore().catch(() => {});
 addEventListener("hashchange", route);
 route();

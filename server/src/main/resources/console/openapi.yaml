@@ -87,7 +87,15 @@ paths:
     post:
       summary: Make a link that signs one browser in to this node's console, within five minutes
       responses:
-        "200": {description: The link, content: {application/json: {schema: {type: object, properties: {url: *string}}}}}
+        "200":
+          description: The link. If the node was asked on loopback without TLS, `plain_node` is its address
+          content: {application/json: {schema: {type: object, properties: {url: *string, plain_node: {type: [string, "null"]}}}}}
+        default: *problem
+  /api/v1/console:
+    get:
+      summary: The console as one page, to save and open as FILE?node=PLAIN_NODE#invitation=CODE
+      responses:
+        "200": {description: The page, content: {text/html: {schema: *string}}}
         default: *problem
   /api/v1/invitations/redeem:
     post:
@@ -504,7 +512,7 @@ paths:
     get:
       summary: The program, data sets, parameters and facts that a query was given
       responses:
-        "200": {description: The submission, content: {application/json: {schema: {$ref: "#/components/schemas/SubmissionInfo"}}}}
+        "200": {description: The submission, content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/SubmissionInfo"}, {type: object, properties: {save_as: {type: [string, "null"]}}}]}}}}
         default: *problem
   /api/v1/queries/{query}/provenance:
     parameters: [*query]

@@ -86,13 +86,39 @@ export function rowBrowser(relation, onpick) {
     await show(0);
   }
 
+  /** A spreadsheet runs a formula even if it is quoted, so the user says what the file is for. */
   async function download() {
+    const { pieces, hasFormula } = await csv((text) => text);
+    if (!hasFormula) return saveFile(pieces);
+    const defuse = (text) => (isFormula(text) ? `'${text}` : text);
+    const choices = [
+      button("button", "For a spreadsheet, with ' before each", errors, async () =>
+        saveFile((await csv(defuse)).pieces, "spreadsheet"),
+      ),
+      " ",
+      button("button", "Unchanged", errors, () => saveFile(pieces)),
+    ];
+    const warning = "A spreadsheet would run some of these symbols as formulas. ";
+    errors.replaceChildren(h("p.notice.warning", warning, choices));
+  }
+
+  async function csv(writeSymbol) {
     const pieces = [columns.map((each) => each.name).join(",") + "\n"];
+    let hasFormula = false;
+    const write = (text) => {
+      hasFormula ||= isFormula(text);
+      return writeSymbol(text);
+    };
     for await (const rows of ordered ? [ordered] : readAll()) {
-      pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns)).join("")));
+      pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns, write)).join("")));
     }
+    return { pieces, hasFormula };
+  }
+
+  function saveFile(pieces, variant) {
     const href = URL.createObjectURL(new Blob(pieces, { type: "text/csv" }));
-    const file = [name, partial && "partial", stale && "stale", "csv"].filter(Boolean).join(".");
+    const marks = [partial && "partial", stale && "stale", variant].filter(Boolean);
+    const file = [name, ...marks, "csv"].join(".");
     h("a", { href, download: file }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
@@ -132,9 +158,11 @@ export function rowBrowser(relation, onpick) {
   );
 }
 
+const isFormula = (text) => /^\s*[=+@-]\s*\S/.test(text) && !Number.isFinite(Number(text));
+
 /** Every symbol is quoted, so that no row is taken for a comment or a blank line. */
-function csvLine(values, columns) {
+function csvLine(values, columns, writeSymbol) {
   const field = (value, at) =>
-    columns[at].type === "symbol" ? `"${value.replaceAll('"', '""')}"` : value;
+    columns[at].type === "symbol" ? `"${writeSymbol(value).replaceAll('"', '""')}"` : value;
   return values.map(field).join(",") + "\n";
 }

@@ -1,6 +1,6 @@
 // Shown until this tab has a token.
 
-import { token } from "./api.js";
+import { home, token } from "./api.js";
 import { card, h } from "./dom.js";
 
 export function signInPage(proceed, complaint) {
@@ -14,7 +14,7 @@ export function signInPage(proceed, complaint) {
     "Sign in",
     complaint && h("p.notice.bad", complaint),
     h("p", "This command gives you a link that signs you in:"),
-    h("pre.listing", `accrete console --cluster ${location.origin}`),
+    h("pre.listing", `accrete console --cluster ${home}`),
     h(
       "form.row",
       { onsubmit },

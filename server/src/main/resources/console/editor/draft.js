@@ -26,10 +26,43 @@ square(n + 1, v + 2 * n + 1) :- square(n, v), n < 100.
 /** What linking adds to a program's end. The last section ties each input to a data set. */
 const LINKED_SECTION = /\n#line 1 "<(parameters|outputs|stored relations)>"\n(?:\..*\n)+$/;
 
+/** Browsers keep about as many pages in a tab's history. */
+const MOST_VISITS = 50;
+
+/** The latest draft, with which a new visit to the editor begins. */
 export const draft = {
   get: () => ({ ...BLANK, ...JSON.parse(sessionStorage.getItem("draft")) }),
-  change: (fields) => sessionStorage.setItem("draft", JSON.stringify({ ...draft.get(), ...fields })),
+  change(fields) {
+    const text = JSON.stringify({ ...draft.get(), ...fields });
+    store("draft", text);
+    if (history.state?.visit) store(`draft ${history.state.visit}`, text);
+  },
 };
+
+/** Each visit to the editor in the tab's history has its own draft, which Back brings back. */
+export function enterEditor() {
+  if (history.state?.visit) {
+    store("draft", sessionStorage.getItem(`draft ${history.state.visit}`));
+  } else {
+    const visit = lastVisit() + 1;
+    store("visits", visit);
+    sessionStorage.removeItem(`draft ${visit - MOST_VISITS}`);
+    history.replaceState({ visit }, "");
+  }
+}
+
+const lastVisit = () => Number(sessionStorage.getItem("visits"));
+
+/** When the tab's storage is full, the oldest visits lose their drafts. */
+function store(key, text, oldest = lastVisit() - MOST_VISITS) {
+  try {
+    sessionStorage.setItem(key, text);
+  } catch (error) {
+    if (oldest > lastVisit()) throw error;
+    sessionStorage.removeItem(`draft ${oldest}`);
+    store(key, text, oldest + 1);
+  }
+}
 
 /** Makes the draft a query's program, with everything that the query was given. */
 export async function copyQuery(id) {

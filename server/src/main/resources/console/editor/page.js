@@ -4,7 +4,7 @@ import { get, newRequestId, post } from "../api.js";
 import { taggedNames } from "../dataset.js";
 import { button, card, h, patch } from "../dom.js";
 import { codeArea } from "./code.js";
-import { draft } from "./draft.js";
+import { draft, enterEditor } from "./draft.js";
 import { parameterFields, sourceFields } from "./inputs.js";
 
 const TYPING_PAUSE_MILLIS = 250;
@@ -20,6 +20,7 @@ const FIELDS = new Map([
 ]);
 
 export function editorPage() {
+  enterEditor();
   const opened = draft.get();
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
   const name = h("input", { name: "name", oninput: edited });
@@ -61,7 +62,7 @@ export function editorPage() {
 
   async function check() {
     const [asked, askedAt] = [program(), edits];
-    const { datasets, use } = sources.values();
+    const { datasets, use, only } = sources.values();
     const supplied = facts.value.match(/^\s*[\w.?]+/gm)?.map((relation) => relation.trim());
     const outcome = await post("check", { ...asked, datasets, use, supplied }).catch((e) => e);
     if (askedAt !== edits || !sheet.isConnected) return;
@@ -71,7 +72,7 @@ export function editorPage() {
     save();
     if (outcome instanceof Error) return patch(verdict, complaints(outcome));
     const refusal = draft.get().missing ? null : await refusalOf(outcome);
-    if (askedAt === edits) patch(verdict, signature(outcome, datasets, refusal));
+    if (askedAt === edits) patch(verdict, signature(outcome, datasets, only, refusal));
   }
 
   /** Sound rules may still lack an input, or have a bad fact or parameter, which planning finds. */
@@ -148,10 +149,10 @@ export function editorPage() {
   return { title: "New query", element: h("div.editor", card("Library", library), sheet), refresh };
 }
 
-function signature({ inputs, outputs, datasets, warnings }, chosen, refusal) {
+function signature({ inputs, outputs, datasets, warnings }, chosen, only, refusal) {
   const others = datasets.filter((name) => !chosen.includes(name)).join(", ");
   const names = (schemas) => schemas.map((schema) => schema.name).join(", ") || "nothing";
-  const relations = `Reads ${names(inputs)}; gives ${names(outputs)}.`;
+  const relations = `Reads ${names(inputs)}; gives ${only.join(", ") || names(outputs)}.`;
   return [
     refusal ? [refusal, h("p.notice", relations)] : h("p.notice.good", `No errors. ${relations}`),
     others && h("p.notice.warning", `The rules themselves name the data set ${others}.`),

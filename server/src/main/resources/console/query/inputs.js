@@ -1,13 +1,12 @@
 // What a query was given, since its answer means nothing without that.
 
-import { get, post } from "../api.js";
+import { post } from "../api.js";
 import { h } from "../dom.js";
 import { missingFacts } from "../editor/draft.js";
 import { highlight } from "../editor/highlight.js";
 import { symbol } from "../symbol.js";
 
-export async function inputs(id) {
-  const given = await get(`queries/${id}/submission`);
+export async function inputs(given) {
   // Only the program knows its defaults, and the data sets that it names.
   const checked = await post("check", given.program).catch(() => null);
   const { parameters, datasets } = checked ?? { parameters: [], datasets: [] };

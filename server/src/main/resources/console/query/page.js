@@ -17,6 +17,7 @@ export function queryPage(id) {
   const outputs = results(id, why.offer);
   const timeline = tracks();
   let settled = false;
+  let submission;
 
   const edit = button("button", "Edit a copy", errors, async () => {
     if (draft.get().typed && !confirm(`Replace what you have typed in the editor by query ${id}?`)) {
@@ -38,19 +39,21 @@ export function queryPage(id) {
       get(`queries/${id}/timeline`),
       get(`queries/${id}/profile`),
     ]);
+    submission ??= await get(`queries/${id}/submission`);
     cancel.hidden = hasEnded(query);
     patch(heading, title(query));
     patch(
       body,
       query.reason && h(query.state === "failed" ? "pre.notice.bad" : "pre.notice", query.reason),
       query.notes.map((note) => h("p.notice.warning", note)),
+      submission.save_as && saving(query, submission.save_as),
       figures(query),
     );
     timeline.update(query, series, cluster);
     patch(rules, profile(costs));
     outputs.update(query);
     why.element.hidden = query.state !== "complete";
-    if (!given.hasChildNodes()) patch(given, await inputs(id));
+    if (!given.hasChildNodes()) patch(given, await inputs(submission));
     settled = hasEnded(query);
   }
 
@@ -75,6 +78,13 @@ function title({ id, program, state, dataset, owner, submitted_millis: submitted
     h("div.row.wrapping", h("h1", program), badge(state)),
     h("div.quiet", `Query ${id}${dataset ? ` on ${dataset}` : ""} · ${owner} · ${when}`),
   ];
+}
+
+function saving(query, dataset) {
+  const link = h("a", { href: `#/datasets/${dataset}` }, dataset);
+  const ended = query.state === "complete" ? "were" : "were not";
+  const tense = hasEnded(query) ? ended : "will be";
+  return h("p.notice.saved", `Its outputs ${tense} saved in `, link, ".");
 }
 
 function figures(query) {

@@ -44,6 +44,11 @@ public final class BoundToken {
     return sign(token, "reply " + text(node) + " " + challenge);
   }
 
+  /** The key with which the console encrypts the requests that show this bound token. */
+  public static byte[] requestKey(String token, String bound) {
+    return hmac(token.getBytes(UTF_8), "encrypt " + bound);
+  }
+
   private static String text(InetSocketAddress node) {
     InetAddress host = node.getAddress();
     boolean isLoopback6 = host instanceof Inet6Address && host.isLoopbackAddress();

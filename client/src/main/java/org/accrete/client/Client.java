@@ -101,6 +101,11 @@ public final class Client {
     return connection.call(ApiRequest.post("invitations"), SignInLink.class);
   }
 
+  /** The whole console, as one HTML file. */
+  public byte[] consolePage() {
+    return connection.call(ApiRequest.get("console"), 0);
+  }
+
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
   public Loader load(String dataset, boolean append, ProgressListener progress) {
     return new Loader(

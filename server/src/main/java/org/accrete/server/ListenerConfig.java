@@ -63,6 +63,11 @@ record ListenerConfig(
     return (tls.filter(NodeTls::required).isPresent() ? "https://" : "http://") + address + "/";
   }
 
+  /** A browser is sent to plain HTTP only if the operator chose that, or there is no key. */
+  String consoleUrl(String address, boolean insecure) {
+    return tls.isPresent() && !insecure ? "https://" + address + "/" : url(address);
+  }
+
   /**
    * On loopback, a cluster that is older than {@code accrete init} may have no certificate, or have
    * lost its credentials. Its folders must still open.

@@ -135,14 +135,15 @@ public final class NodeProcess implements AutoCloseable {
     Supplier<Optional<String>> obstacle =
         () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
 
+    boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
     publish(
         nodeRuntime,
         port.tokens(),
         port.url(settings.advertise()),
+        port.consoleUrl(settings.advertise(), insecure),
         allowed,
         obstacle,
         identity::followed);
-    boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
     HttpServer http = own(new HttpServer(api.join(), insecure));
     FrameDispatcher dispatcher =
         new FrameDispatcher(
@@ -181,6 +182,7 @@ public final class NodeProcess implements AutoCloseable {
         nodeRuntime,
         TokenSigner.random(),
         "",
+        "",
         AllowedFolders.NONE,
         Optional::empty,
         Optional::empty);
@@ -190,6 +192,7 @@ public final class NodeProcess implements AutoCloseable {
       NodeRuntime nodeRuntime,
       TokenSigner tokens,
       String url,
+      String consoleUrl,
       AllowedFolders allowed,
       Supplier<Optional<String>> obstacle,
       Supplier<Optional<HistoryPosition>> followed) {
@@ -209,7 +212,7 @@ public final class NodeProcess implements AutoCloseable {
             nodeRuntime.node()::isRelieved);
     api.complete(
         new HttpApi(
-            nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode, followed));
+            nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode, consoleUrl, followed));
   }
 
   private AllowedFolders allowedFolders() throws StartFailure {

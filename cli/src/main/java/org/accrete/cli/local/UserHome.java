@@ -37,6 +37,11 @@ public final class UserHome {
     return folder().resolve("seen");
   }
 
+  /** Holds the console of each release that this user has opened. The Python client shares it. */
+  public static Path consoles() throws IOException {
+    return OwnerOnly.folder(OwnerOnly.folder(folder()).resolve("console"));
+  }
+
   public static Path signInPage() {
     return folder().resolve("sign-in.html");
   }

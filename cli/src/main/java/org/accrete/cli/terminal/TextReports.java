@@ -46,7 +46,7 @@ public final class TextReports {
             .collect(joining())
         + "\nConsole: "
         + cluster.url()
-        + " (`accrete console` signs you in)";
+        + " (open it with `accrete console`)";
   }
 
   private static String health(ClusterStatus cluster) {

@@ -57,6 +57,9 @@ final class HttpConnection {
 
   private Optional<SeenPosition> position = Optional.empty();
 
+  /** Present if the request that is being answered is encrypted. */
+  private Optional<RequestCipher> cipher = Optional.empty();
+
   HttpConnection(
       Channel channel,
       BlockingRequestReader reader,
@@ -95,16 +98,13 @@ final class HttpConnection {
     if (!request.checksum().isEmpty() && !request.checksum().equals(checksum)) {
       return false; // It was damaged on its way, and its client will send it again.
     }
-    // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
+    // Scripts append "/api/v1/..." to a node's address, which ends in a slash of its own.
     String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
-    RequestHandler.Head head =
-        new RequestHandler.Head(
-            request.method(),
-            target,
-            token,
-            request.ifMatch(),
-            (InetSocketAddress) channel.localAddress(),
-            takesWholeTokens);
+    RequestHandler.Head head = head(request, target, token);
+    cipher = request.encryptedTarget().isEmpty() ? Optional.empty() : handler.cipher(head);
+    if (cipher.isPresent()) {
+      head = head(request, cipher.get().decryptTarget(request.encryptedTarget()), token);
+    }
     proof =
         request.challenge().isEmpty() ? Optional.empty() : handler.prove(head, request.challenge());
     long length = request.length();
@@ -134,6 +134,16 @@ final class HttpConnection {
       }
     }
     return request.keepAlive();
+  }
+
+  private RequestHandler.Head head(RequestHeaders request, String target, String token) {
+    return new RequestHandler.Head(
+        request.method(),
+        target,
+        token,
+        request.ifMatch(),
+        (InetSocketAddress) channel.localAddress(),
+        takesWholeTokens);
   }
 
   private boolean takeOwnership(String analyst) {
@@ -171,6 +181,9 @@ final class HttpConnection {
 
     @Override
     public byte[] peek(int count) throws IOException, InterruptedException {
+      if (cipher.isPresent()) {
+        throw new IOException("a block of rows cannot be encrypted");
+      }
       return reader.peek(Math.min(count, bodyBytes));
     }
 
@@ -179,7 +192,7 @@ final class HttpConnection {
       byte[] body = new byte[bodyBytes];
       unread = false;
       reader.body(body);
-      return body;
+      return cipher.isPresent() && bodyBytes > 0 ? cipher.get().decrypt(body) : body;
     }
 
     @Override
@@ -224,7 +237,7 @@ final class HttpConnection {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, " + BoundToken.CHALLENGE + ", " + HttpChecksum.HEADER)
+            String.join(", ", "authorization", BoundToken.CHALLENGE, HttpChecksum.HEADER, RequestCipher.HEADER))
         .set(
             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
             BoundToken.PROOF + ", " + HttpChecksum.HEADER)

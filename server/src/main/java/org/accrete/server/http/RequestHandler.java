@@ -17,6 +17,9 @@ public interface RequestHandler {
   /** Shows the client that a node is answering. Empty unless the request's token is genuine. */
   Optional<String> prove(Head head, String challenge);
 
+  /** What decrypts an encrypted request. Empty unless its token is genuine. */
+  Optional<RequestCipher> cipher(Head head);
+
   /** Reads the body once there is room for it, and sends the reply while its room is still held. */
   void answer(Caller caller, Head head, Exchange exchange) throws IOException, InterruptedException;
 

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import org.accrete.server.http.RequestCipher;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -76,6 +77,12 @@ final class Authenticator {
     return genuine(head, Instant.EPOCH, nonce)
         .or(() -> genuine(head, Instant.EPOCH, BoundToken.NO_NONCE))
         .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
+  }
+
+  Optional<RequestCipher> cipher(RequestHandler.Head head) {
+    return genuine(head, Instant.EPOCH, nonce)
+        .map(verified ->
+            new RequestCipher(BoundToken.requestKey(verified.token(), head.token())));
   }
 
   /** Returns a code that {@link #redeem} exchanges for the request's token. */

@@ -1,5 +1,7 @@
 package org.accrete.server.routes;
 
+import org.accrete.server.http.RequestCipher;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -63,17 +65,20 @@ public final class HttpApi implements RequestHandler {
   private final Authenticator authenticator;
   private final Admission admission;
   private final LocalNode localNode;
+  private final String consoleUrl;
 
   public HttpApi(
       ClusterService service,
       PartRowReader reader,
       TokenSigner tokens,
       LocalNode localNode,
+      String consoleUrl,
       Supplier<Optional<HistoryPosition>> followed) {
     authenticator = new Authenticator(tokens, service, InstantSource.system(), System::nanoTime);
     admission = new Admission(service, followed);
     ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
+    this.consoleUrl = consoleUrl;
     heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
     ClusterRoutes cluster = new ClusterRoutes(service, localNode);
     ResultCache results = new ResultCache(service, compiler, System::nanoTime);
@@ -91,6 +96,7 @@ public final class HttpApi implements RequestHandler {
     ResultPageRoutes pages = new ResultPageRoutes(service, results, reader);
     pages.addTo(routeTable);
     new WhyRoute(service, compiler, results, pages, localNode.heap()).addTo(routeTable);
+    routeTable.add("GET", "/api/v1/console", _ -> ConsoleFile.PAGE);
     new MetricsRoute(service, localNode).addTo(routeTable);
   }
 
@@ -114,14 +120,26 @@ public final class HttpApi implements RequestHandler {
       }
       Caller caller = authenticator.verify(head).caller();
       if (isPost(head, "/api/v1/invitations")) {
-        return new Answered(
-            HttpReply.json(
-                new SignInLink(localNode.url() + "#invitation=" + authenticator.invite(head))));
+        return new Answered(HttpReply.json(invite(head)));
       }
       return new Authenticated(caller, mostBodyBytes(head.target()));
     } catch (Refusal refusal) {
       return new Answered(refused(refusal));
     }
+  }
+
+  private SignInLink invite(Head head) {
+    return new SignInLink(
+        consoleUrl + "#invitation=" + authenticator.invite(head),
+        head.takesWholeToken()
+            ? null
+            : NetUtil.toSocketAddressString(
+                NetUtil.toAddressString(head.local().getAddress()), head.local().getPort()));
+  }
+
+  @Override
+  public Optional<RequestCipher> cipher(Head head) {
+    return authenticator.cipher(head);
   }
 
   @Override

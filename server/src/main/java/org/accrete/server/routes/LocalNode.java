@@ -15,7 +15,7 @@ import org.accrete.storage.local.BudgetedMemory;
 /**
  * What the routes need to know about the node that serves them.
  *
- * @param url where this node's console is
+ * @param url where this node answers
  * @param expectedNodes how many must have joined before the first table is made
  * @param obstacle why no leader can be elected or reached, if this node knows
  * @param relieved whether this node is sick, and others do its work

@@ -25,6 +25,8 @@ final class PublicPages {
           "svg", "image/svg+xml",
           "yaml", "application/yaml");
 
+  private static final String INDEX = "/index.html";
+
   private PublicPages() {}
 
   static HttpReply answer(RequestHandler.Head head, BoundToken.Health health) {
@@ -32,9 +34,13 @@ final class PublicPages {
     if (path.equals("/health")) {
       return HttpReply.json(health);
     }
-    return ConsoleLibraries.find(path)
-        .or(() -> file(path.equals("/") ? "/index.html" : path))
+    String front = head.takesWholeToken() ? INDEX : "/without-tls.html";
+    return find(path.equals("/") || path.equals(INDEX) ? front : path)
         .orElseGet(() -> HttpReply.of(ErrorResponse.Kind.NOT_FOUND, "there is no such page"));
+  }
+
+  static Optional<HttpReply> find(String path) {
+    return ConsoleLibraries.find(path).or(() -> file(path));
   }
 
   private static Optional<HttpReply> file(String path) {

@@ -1,5 +1,7 @@
 package org.accrete.server.routes;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import static org.accrete.server.routes.Futures.await;
 
 import java.time.Duration;
@@ -37,6 +39,8 @@ final class QueryRoutes {
 
   private record Compiled(
       Origin origin, QueryRequest query, List<ErrorResponse.Diagnostic> warnings) {}
+
+  record Submission(@JsonUnwrapped SubmissionInfo given, @Nullable String saveAs) {}
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -160,11 +164,12 @@ final class QueryRoutes {
   }
 
   private ProgramText program(RouteRequest request) {
-    return submission(request).program();
+    return submission(request).given().program();
   }
 
-  private SubmissionInfo submission(RouteRequest request) {
-    return Invocations.info(await(service.submission(request.id("query"))));
+  private Submission submission(RouteRequest request) {
+    QueryRequest query = await(service.submission(request.id("query")));
+    return new Submission(Invocations.info(query), query.saveAs().orElse(null));
   }
 
   private SnapshotInfo snapshot(RouteRequest request) {

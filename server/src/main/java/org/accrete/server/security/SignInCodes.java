@@ -1,5 +1,7 @@
 package org.accrete.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.accrete.client.BoundToken;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -8,6 +10,7 @@ import java.util.Optional;
 /**
  * Hands a token to a browser without putting it in a link, where histories and process lists would
  * keep it. A link carries a random code, which this node alone exchanges for the token, once.
+ * The code is signed with the token, so that the browser takes no other from an impostor.
  */
 public final class SignInCodes {
   static final Duration LIFETIME = Duration.ofMinutes(5);
@@ -21,7 +24,9 @@ public final class SignInCodes {
 
   /** Returns the code. Times are those of a monotonic clock. */
   public synchronized String issue(String token, long nowNanos) {
-    String code = HexFormat.of().formatHex(TokenSigner.newSecret(), 0, 16);
+    String random = HexFormat.of().formatHex(TokenSigner.newSecret(), 0, 16);
+    byte[] signature = BoundToken.hmac(token.getBytes(UTF_8), "invitation " + random);
+    String code = random + HexFormat.of().formatHex(signature, 0, 16);
     byCode.put(code, new Held(token, nowNanos));
     if (byCode.size() > CAPACITY) {
       byCode.pollFirstEntry();

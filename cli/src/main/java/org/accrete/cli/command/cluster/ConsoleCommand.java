@@ -1,5 +1,7 @@
 package org.accrete.cli.command.cluster;
 
+import org.accrete.client.Client;
+import java.util.Map;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import org.accrete.cli.command.Subcommand;
@@ -25,11 +27,17 @@ public final class ConsoleCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    SignInLink invitation = connect().invite();
-    if (!onlyPrint) {
-      browse(invitation.url());
+    Client client = connect();
+    SignInLink invitation = client.invite();
+    String link = invitation.url();
+    if (invitation.plainNode() != null) {
+      link = SignInPage.saveConsole(UserHome.consoles(), client.consolePage(), invitation);
+      terminal().note("If your browser cannot read this machine's files, open " + invitation.url());
     }
-    return done(invitation, invitation.url());
+    if (!onlyPrint) {
+      browse(link);
+    }
+    return done(Map.of("url", link), link);
   }
 
   private void browse(String url) {
