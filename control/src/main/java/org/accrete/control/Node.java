@@ -350,7 +350,7 @@ public final class Node implements Network.Receiver {
         if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {
           peerMonitor.heard(from);
         }
-        ifLeading(leader -> leader.membership().probeAnswered(from, reply));
+        ifLeading(leader -> leader.probeAnswered(from, reply));
       }
       case ControlMessage.JoinRequest request -> {
         treeNode.joinRequested(from, request);

@@ -212,7 +212,12 @@ public final class NodeProcess implements AutoCloseable {
             nodeRuntime.node()::isRelieved);
     api.complete(
         new HttpApi(
-            nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode, consoleUrl, followed));
+            nodeRuntime.node().service(),
+            nodeRuntime.reader(),
+            tokens,
+            localNode,
+            consoleUrl,
+            followed));
   }
 
   private AllowedFolders allowedFolders() throws StartFailure {

@@ -215,6 +215,23 @@ class AccessTest {
     assertEquals(401, nodes.send(1, token, "GET", "/metrics", NOTHING).status());
   }
 
+  @Test
+  void theOperatorsTokenCanBeChanged(@TempDir Path own) throws Exception {
+    try (InProcessCluster one =
+        new InProcessCluster(own, 1, ServerSettings.Encryption.OFF_LOOPBACK)) {
+      AccessToken.Revoke old = new AccessToken.Revoke(one.operator(), null);
+      assertThrows(ClusterError.class, () -> one.client().revoke(old));
+      String next = one.client().token(new AccessToken.Request("operator", null, false)).token();
+      client(next, one.address(0)).revoke(old);
+
+      assertEquals(401, one.send(0, one.operator(), "GET", CLUSTER, NOTHING).status());
+      Client operator = client(next, one.address(0));
+      assertThrows(
+          ClusterError.class, () -> operator.revoke(new AccessToken.Revoke(null, "operator")));
+      assertEquals("vera", operator.token(new AccessToken.Request("vera", 1, false)).analyst());
+    }
+  }
+
   private static Client client(String token, String... addresses) {
     return new Client(
         new HttpTransport(token, Optional.empty()), List.of(addresses), Duration.ofSeconds(60));

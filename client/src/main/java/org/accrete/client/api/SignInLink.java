@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * {@code POST /api/v1/invitations}: a link that signs one browser in to the console.
  *

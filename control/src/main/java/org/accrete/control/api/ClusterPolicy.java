@@ -46,7 +46,7 @@ public record ClusterPolicy(
 
   /** Refuses a token that has been revoked. */
   public void checkToken(Caller caller, long serial) {
-    if (!caller.operator() && revokes(caller.analyst(), serial)) {
+    if (revokes(caller.analyst(), serial)) {
       throw new Refusal(
           Refusal.Kind.UNAUTHENTICATED, "the token was revoked; ask the operator for another");
     }

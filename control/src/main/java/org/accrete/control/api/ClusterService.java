@@ -35,6 +35,9 @@ public interface ClusterService {
   /** Moves a node's partitions to the others, or stops doing so. For the operator. */
   CompletableFuture<Void> drain(Caller caller, NodeId node, boolean draining);
 
+  /** The date by most hosts' clocks, in milliseconds. */
+  CompletableFuture<Long> date();
+
   CompletableFuture<ClusterPolicy> policy();
 
   /** The policy as this node last heard it. Empty until the node has joined. */

@@ -124,6 +124,12 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Long> date() {
+    return ask(
+        new LeaderRequest.FindDate(), LeaderReply.WallTime.class, LeaderReply.WallTime::millis);
+  }
+
+  @Override
   public CompletableFuture<ClusterPolicy> policy() {
     return ask(
         new LeaderRequest.FindPolicy(), LeaderReply.Policy.class, LeaderReply.Policy::policy);

@@ -70,6 +70,7 @@ public final class Leader {
   private final PendingRequests requests;
   private final RequestLedger ledger;
   private final SettingVersions settings;
+  private final AgreedDate date;
   private long flushBy = Long.MAX_VALUE;
 
   /**
@@ -121,6 +122,7 @@ public final class Leader {
     decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
     ledger = new RequestLedger(workingState);
+    date = new AgreedDate(context, workingState.state());
     settings = new SettingVersions(workingState);
   }
 
@@ -130,6 +132,11 @@ public final class Leader {
 
   public MembershipManager membership() {
     return membership;
+  }
+
+  public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
+    date.heard(from, reply.wallMillis());
+    membership.probeAnswered(from, reply);
   }
 
   public void report(FileReport report) {
@@ -155,7 +162,7 @@ public final class Leader {
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
 
     } else {
-      requests.accept(from, call, () -> admit(from, call));
+      requests.accept(from, call, () -> admitUnlessExpired(from, call));
     }
   }
 
@@ -179,6 +186,20 @@ public final class Leader {
       flushBy = Long.MAX_VALUE;
       workingState.flush();
     }
+  }
+
+  private DeferredReply admitUnlessExpired(NodeId from, ControlMessage.Call call) {
+    Optional<Long> expiry = call.origin().flatMap(Origin::tokenExpiryMillis);
+    if (expiry.isEmpty()) {
+      return admit(from, call);
+    }
+    return date.whenKnown(millis -> {
+      if (millis >= expiry.get()) {
+        throw new Refusal(
+            Refusal.Kind.UNAUTHENTICATED, "the token has expired; ask the operator for another");
+      }
+      return admit(from, call);
+    });
   }
 
   private DeferredReply admit(NodeId from, ControlMessage.Call call) {
@@ -337,6 +358,8 @@ public final class Leader {
       case LeaderRequest.FindSubmission r -> DeferredReply.of(queries.request(r.query()));
       case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));
       case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
+      case LeaderRequest.FindDate _ ->
+          date.whenKnown(millis -> DeferredReply.of(new LeaderReply.WallTime(millis)));
       case LeaderRequest.FindPolicy _ ->
           DeferredReply.of(new LeaderReply.Policy(workingState.state().policy()));
       case LeaderRequest.ChangePolicy r when r.change().setsLimits() ->

@@ -40,6 +40,8 @@ public sealed interface LeaderReply {
 
   record Version(long version) implements LeaderReply {}
 
+  record WallTime(long millis) implements LeaderReply {}
+
   record Cluster(ClusterReport status) implements LeaderReply {}
 
   record Begun(long load) implements LeaderReply {}

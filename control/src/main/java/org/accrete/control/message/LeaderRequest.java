@@ -137,6 +137,8 @@ public sealed interface LeaderRequest {
 
   record FindTimeline(long query) implements AboutQuery {}
 
+  record FindDate() implements LeaderRequest {}
+
   record FindPolicy() implements LeaderRequest {}
 
   record ChangePolicy(Caller caller, PolicyChange change) implements LeaderRequest {}

@@ -530,17 +530,15 @@ final class LeaderFixture implements Consensus {
     if (message instanceof ControlMessage.CallReply(long id, LeaderReply reply)) {
       replies.put(id, reply);
     } else if (message instanceof ControlMessage.Probe && node != null) {
-      leader
-          .membership()
-          .probeAnswered(
-              to,
-              new ControlMessage.ProbeReply(
-                  node.incarnation(),
-                  folders.getOrDefault(to, HistoryPosition.NONE),
-                  folders.getOrDefault(to, HistoryPosition.NONE).version(),
-                  remembered,
-                  peersIdleNanos,
-                  clock.millis() + peerWallErrorMillis.getOrDefault(to, 0L)));
+      leader.probeAnswered(
+          to,
+          new ControlMessage.ProbeReply(
+              node.incarnation(),
+              folders.getOrDefault(to, HistoryPosition.NONE),
+              folders.getOrDefault(to, HistoryPosition.NONE).version(),
+              remembered,
+              peersIdleNanos,
+              clock.millis() + peerWallErrorMillis.getOrDefault(to, 0L)));
     }
   }
 

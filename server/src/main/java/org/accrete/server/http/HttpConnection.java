@@ -237,7 +237,12 @@ final class HttpConnection {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .set(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            String.join(", ", "authorization", BoundToken.CHALLENGE, HttpChecksum.HEADER, RequestCipher.HEADER))
+            String.join(
+                ", ",
+                "authorization",
+                BoundToken.CHALLENGE,
+                HttpChecksum.HEADER,
+                RequestCipher.HEADER))
         .set(
             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
             BoundToken.PROOF + ", " + HttpChecksum.HEADER)

@@ -1,9 +1,10 @@
 package org.accrete.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.util.HexFormat;
+
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.HexFormat;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;

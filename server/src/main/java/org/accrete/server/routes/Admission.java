@@ -24,9 +24,9 @@ import org.accrete.server.security.TokenSigner;
  * @param followed how far this process has followed a leader
  */
 record Admission(ClusterService service, Supplier<Optional<HistoryPosition>> followed) {
-  /** These take the token to the leader themselves, and have something to say if there is none. */
+  /** These have something to say without a leader. For anything private they ask it themselves. */
   private static final Pattern EXEMPT =
-      Pattern.compile("(/api/v1/queries/[^/?]+|/api/v1/cluster|/metrics)(\\?.*)?");
+      Pattern.compile("(/api/v1/queries/[^/?]+|/api/v1/cluster|/api/v1/console|/metrics)(\\?.*)?");
 
   /**
    * Refuses a revoked token, a client of another history, and a change whose client has gone.
@@ -40,14 +40,14 @@ record Admission(ClusterService service, Supplier<Optional<HistoryPosition>> fol
       RequestHandler.Exchange exchange)
       throws InterruptedException {
     Origin origin =
-        Origin.of(token.caller(), token.serial())
+        token
+            .origin()
             .havingSeen(
                 exchange
                     .clientsPosition()
                     .map(seen -> new HistoryPosition(seen.cluster(), seen.term(), seen.version())));
     if (head.method().equals("GET")) {
-      if ((!token.caller().operator() || !isOfThisTerm(origin))
-          && !EXEMPT.matcher(head.target()).matches()) {
+      if (!EXEMPT.matcher(head.target()).matches()) {
         await(service.from(origin).admit());
       }
       return origin;

@@ -1,7 +1,5 @@
 package org.accrete.server.routes;
 
-import org.accrete.server.http.RequestCipher;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
@@ -9,8 +7,10 @@ import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.accrete.client.BoundToken;
 import org.accrete.client.api.AccessToken;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
+import org.accrete.server.http.RequestCipher;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.security.SignInCodes;
 import org.accrete.server.security.TokenSigner;
@@ -26,7 +26,7 @@ final class Authenticator {
   private final InstantSource wallClock;
   private final LongSupplier nanos;
 
-  /** Tokens expire by the wall clock. Codes age by the monotonic one, which nobody can put back. */
+  /** Codes age by the monotonic clock, which nobody can put back. */
   Authenticator(
       TokenSigner tokens, ClusterService service, InstantSource wallClock, LongSupplier nanos) {
     this.wallClock = wallClock;
@@ -50,7 +50,7 @@ final class Authenticator {
               + " cluster's credentials, as with curl --cacert");
     }
     TokenSigner.Verified verified =
-        genuine(head, wallClock.instant(), nonce)
+        genuine(head, nonce)
             .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
@@ -63,26 +63,28 @@ final class Authenticator {
           Refusal.Kind.FORBIDDEN,
           "a monitoring token reads only /metrics; ask the operator for an analyst's token");
     }
-    if (!verified.caller().operator()) {
-      service
-          .knownPolicy()
-          .orElseThrow(() -> Refusal.unavailable("this node has not joined its cluster yet"))
-          .checkToken(verified.caller(), verified.serial());
+    Optional<ClusterPolicy> policy = service.knownPolicy();
+    if (policy.isEmpty() && !verified.caller().operator()) {
+      throw Refusal.unavailable("this node has not joined its cluster yet");
+    }
+    policy.ifPresent(known -> known.checkToken(verified.caller(), verified.serial()));
+    if (verified.hasExpiredBy(wallClock.instant())) {
+      // The leader judges every expiry. Asking it now keeps an expired token's body off the heap.
+      Futures.await(service.from(verified.origin()).admit());
     }
     return verified;
   }
 
   /** Also for a token that has expired, so that its client believes the refusal. */
   Optional<String> prove(RequestHandler.Head head, String challenge) {
-    return genuine(head, Instant.EPOCH, nonce)
-        .or(() -> genuine(head, Instant.EPOCH, BoundToken.NO_NONCE))
+    return genuine(head, nonce)
+        .or(() -> genuine(head, BoundToken.NO_NONCE))
         .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
   }
 
   Optional<RequestCipher> cipher(RequestHandler.Head head) {
-    return genuine(head, Instant.EPOCH, nonce)
-        .map(verified ->
-            new RequestCipher(BoundToken.requestKey(verified.token(), head.token())));
+    return genuine(head, nonce)
+        .map(verified -> new RequestCipher(BoundToken.requestKey(verified.token(), head.token())));
   }
 
   /** Returns a code that {@link #redeem} exchanges for the request's token. */
@@ -91,18 +93,16 @@ final class Authenticator {
   }
 
   AccessToken redeem(String code) {
-    Instant now = wallClock.instant();
     return signInCodes
         .redeem(code, nanos.getAsLong())
-        .flatMap(token -> tokens.check(token, now))
+        .flatMap(tokens::check)
         .map(verified -> new AccessToken(verified.caller().analyst(), verified.token()))
         .orElseThrow(() ->
             unauthenticated("this link has been used or is too old; run `accrete console` again"));
   }
 
-  private Optional<TokenSigner.Verified> genuine(
-      RequestHandler.Head head, Instant now, String boundTo) {
-    return tokens.check(head.token(), now, token -> BoundToken.of(token, head.local(), boundTo));
+  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head, String boundTo) {
+    return tokens.check(head.token(), token -> BoundToken.of(token, head.local(), boundTo));
   }
 
   private static Refusal unauthenticated(String why) {

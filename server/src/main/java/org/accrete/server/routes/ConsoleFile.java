@@ -1,6 +1,5 @@
 package org.accrete.server.routes;
 
-import org.accrete.client.api.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Json;
 
 /**
  * The whole console as one HTML file, which a client saves in its user's own folder. A browser
@@ -18,7 +18,8 @@ import org.accrete.client.api.HttpReply;
  * an import map. The same release always gives the same bytes.
  */
 final class ConsoleFile {
-  private static final Pattern IMPORT = Pattern.compile("(?m)^((?:import|}) .*from ['\"])([^'\"]+)");
+  private static final Pattern IMPORT =
+      Pattern.compile("(?m)^((?:import|}) .*from ['\"])([^'\"]+)");
   private static final Pattern ASSET = Pattern.compile("(?<=\")[\\w/-]+\\.(?:css|svg)(?=\")");
   private static final String ENTRY = "<script type=\"module\" src=\"main.js\"></script>";
 
@@ -61,11 +62,13 @@ final class ConsoleFile {
         IMPORT
             .matcher(new String(source.body(), UTF_8))
             .replaceAll(found -> {
-              String imported = URI.create("/" + path).resolve(found.group(2)).getPath().substring(1);
+              String imported =
+                  URI.create("/" + path).resolve(found.group(2)).getPath().substring(1);
               addModule(imported, modules);
               return "$1" + imported;
             });
-    modules.put(path, dataAddress(new HttpReply(200, source.contentType(), linked.getBytes(UTF_8))));
+    modules.put(
+        path, dataAddress(new HttpReply(200, source.contentType(), linked.getBytes(UTF_8))));
   }
 
   private static String dataAddress(HttpReply file) {

@@ -1,6 +1,5 @@
 package org.accrete.server.routes;
 
-import org.accrete.server.http.RequestCipher;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
+import org.accrete.server.http.RequestCipher;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.server.security.TokenSigner;

@@ -30,7 +30,10 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.accrete.storage.local.BudgetedMemory;
 
-/** {@code /metrics}, for Prometheus: this process, and the cluster if it answers. */
+/**
+ * {@code /metrics}, for Prometheus. Only a leader knows whether a token has been revoked. Without
+ * one, a node says only which nodes answer it, which {@code /health} tells anybody.
+ */
 final class MetricsRoute {
   /** A class of its own, so that a node that nobody scrapes never loads the library. */
   private static final class Jvm {
@@ -57,8 +60,6 @@ final class MetricsRoute {
 
   private HttpReply scrape(RouteRequest request) {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
-    Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
-    node().forEach(metrics::metricSnapshot);
     int answers = 0;
     try {
       CompletableFuture<ClusterReport> report = service.from(request.origin()).cluster();
@@ -67,6 +68,8 @@ final class MetricsRoute {
         withoutLeader(leaderless.get()).forEach(metrics::metricSnapshot);
       } else {
         cluster(await(report)).forEach(metrics::metricSnapshot);
+        Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
+        node().forEach(metrics::metricSnapshot);
         queries(request.awaitListing(service::queries)).forEach(metrics::metricSnapshot);
         answers = 1;
       }

@@ -33,15 +33,20 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
   private AccessToken mint(RouteRequest request) {
     request.mustBeOperator("make tokens");
     AccessToken.Request wanted = request.json(AccessToken.Request.class);
-    if (wanted.analyst().equals(Caller.OPERATOR.analyst())) {
-      throw Refusal.badRequest("that name is the operator's; choose another");
+    boolean monitoring = Objects.requireNonNullElse(wanted.monitoring(), false);
+    if (wanted.analyst().equals(Caller.OPERATOR.analyst())
+        && (monitoring || wanted.days() != null)) {
+      throw Refusal.badRequest(
+          "that name is the operator's, whose tokens have all rights and never expire; choose"
+              + " another");
     }
     Optional<Instant> expiry =
-        Optional.ofNullable(wanted.days()).map(days -> Instant.now().plus(Duration.ofDays(days)));
+        Optional.ofNullable(wanted.days())
+            .map(days -> Instant.ofEpochMilli(await(service.date())).plus(Duration.ofDays(days)));
     long serial = change(request, PolicyChange.ofNewToken(serialByTheClock())).lastSerial();
     return new AccessToken(
         wanted.analyst(),
-        Objects.requireNonNullElse(wanted.monitoring(), false)
+        monitoring
             ? tokens.mintForMonitoring(wanted.analyst(), expiry, serial)
             : tokens.mint(wanted.analyst(), expiry, serial));
   }
@@ -53,8 +58,13 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     if (wanted.token() != null && wanted.analyst() == null) {
       TokenSigner.Verified token =
           tokens
-              .check(wanted.token(), Instant.EPOCH)
+              .check(wanted.token())
               .orElseThrow(() -> Refusal.badRequest("that is not a token of this cluster"));
+      if (token.caller().operator() && token.serial() == request.origin().tokenSerial()) {
+        throw Refusal.badRequest(
+            "that is the token that you are using; make another with `accrete token operator`, and"
+                + " use that one to revoke it");
+      }
       revocation =
           new ClusterPolicy.Revocation(token.caller().analyst(), token.serial(), token.serial());
     } else if (wanted.analyst() != null && wanted.token() == null) {
@@ -62,10 +72,8 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     } else {
       throw Refusal.badRequest("name either a token or an analyst");
     }
-    if (revocation.analyst().equals(Caller.OPERATOR.analyst())) {
-      throw Refusal.badRequest(
-          "the operator's token follows from the cluster's secret; make new credentials to change"
-              + " it");
+    if (Caller.OPERATOR.analyst().equals(wanted.analyst())) {
+      throw Refusal.badRequest("that would leave no operator; revoke each token with --token");
     }
     change(request, PolicyChange.of(revocation));
     return RouteTable.DONE;

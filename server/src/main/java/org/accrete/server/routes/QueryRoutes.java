@@ -1,9 +1,8 @@
 package org.accrete.server.routes;
 
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import static org.accrete.server.routes.Futures.await;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +29,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
+import org.jspecify.annotations.Nullable;
 
 /** A query's life: explaining, submitting, watching, cancelling and forgetting it. */
 final class QueryRoutes {

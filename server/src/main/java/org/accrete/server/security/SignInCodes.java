@@ -1,16 +1,17 @@
 package org.accrete.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.accrete.client.BoundToken;
+
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import org.accrete.client.BoundToken;
 
 /**
  * Hands a token to a browser without putting it in a link, where histories and process lists would
- * keep it. A link carries a random code, which this node alone exchanges for the token, once.
- * The code is signed with the token, so that the browser takes no other from an impostor.
+ * keep it. A link carries a random code, which this node alone exchanges for the token, once. The
+ * code is signed with the token, so that the browser takes no other from an impostor.
  */
 public final class SignInCodes {
   static final Duration LIFETIME = Duration.ofMinutes(5);

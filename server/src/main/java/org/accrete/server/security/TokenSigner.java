@@ -2,6 +2,7 @@ package org.accrete.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.client.BoundToken;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Origin;
 
 /**
  * Mints and checks tokens: {@code NAME.EXPIRY-SERIAL.SIGNATURE}, signed with the cluster's secret,
@@ -29,7 +31,16 @@ public final class TokenSigner {
   private static final long NEVER = 0;
 
   /** A token that was checked. Revocations name it by its analyst and its serial number. */
-  public record Verified(Caller caller, long serial, boolean monitoring, String token) {}
+  public record Verified(
+      Caller caller, long serial, Optional<Instant> expiry, boolean monitoring, String token) {
+    public boolean hasExpiredBy(Instant now) {
+      return expiry.filter(end -> !now.isBefore(end)).isPresent();
+    }
+
+    public Origin origin() {
+      return Origin.of(caller, serial, expiry.map(Instant::toEpochMilli));
+    }
+  }
 
   private final byte[] key;
 
@@ -68,27 +79,39 @@ public final class TokenSigner {
     return name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + serial;
   }
 
-  /** Empty if the token is forged, garbled or expired. */
-  public Optional<Verified> check(String token, Instant now) {
-    return check(token, now, UnaryOperator.identity());
+  /** Empty if the token is forged or garbled. */
+  public Optional<Verified> check(String token) {
+    return check(token, UnaryOperator.identity());
   }
 
   /** Also takes the {@link BoundToken} that {@code binding} makes of a good token. */
-  public Optional<Verified> check(String shown, Instant now, UnaryOperator<String> binding) {
+  public Optional<Verified> check(String shown, UnaryOperator<String> binding) {
     Matcher parts = TOKEN.matcher(shown);
     if (!parts.matches()) {
       return Optional.empty();
     }
     String token = signed(parts.group(1));
     String expected = parts.group(5).charAt(0) == BoundToken.MARK ? binding.apply(token) : token;
+    if (!MessageDigest.isEqual(expected.getBytes(UTF_8), shown.getBytes(UTF_8))) {
+      return Optional.empty();
+    }
     String name = parts.group(2);
-    long expiry = Long.parseLong(parts.group(3));
-    long serial = parts.group(4) == null ? 0 : Long.parseLong(parts.group(4));
-    boolean live = expiry == NEVER || now.getEpochSecond() < expiry;
-    Caller caller = new Caller(name, name.equals(Caller.OPERATOR.analyst()));
-    return live && MessageDigest.isEqual(expected.getBytes(UTF_8), shown.getBytes(UTF_8))
-        ? Optional.of(new Verified(caller, serial, parts.group(1).endsWith(MONITORING), token))
-        : Optional.empty();
+    return Optional.of(
+        new Verified(
+            new Caller(name, name.equals(Caller.OPERATOR.analyst())),
+            parts.group(4) == null ? impliedSerial(name) : Long.parseLong(parts.group(4)),
+            Optional.of(Long.parseLong(parts.group(3)))
+                .filter(seconds -> seconds != NEVER)
+                .map(Instant::ofEpochSecond),
+            parts.group(1).endsWith(MONITORING),
+            token));
+  }
+
+  /** Revocations outlast a change of the secret, and must not reach the new operator's token. */
+  private long impliedSerial(String name) {
+    return name.equals(Caller.OPERATOR.analyst())
+        ? 1 + (ByteBuffer.wrap(BoundToken.hmac(key, "first serial")).getLong() >>> Short.SIZE)
+        : 0;
   }
 
   private String signed(String claim) {

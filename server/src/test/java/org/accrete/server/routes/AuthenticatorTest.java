@@ -9,11 +9,12 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.accrete.client.BoundToken;
-import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.security.TokenSigner;
 import org.junit.jupiter.api.Test;
@@ -23,10 +24,11 @@ class AuthenticatorTest {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 7100);
 
   private Instant wall = Instant.parse("2030-01-01T00:00:00Z");
+  private final Instant agreed = wall;
   private long nanos;
   private final TokenSigner tokens = TokenSigner.random();
   private final Authenticator authenticator =
-      new Authenticator(tokens, unusedService(), () -> wall, () -> nanos);
+      new Authenticator(tokens, leader(Optional.empty()), () -> wall, () -> nanos);
 
   @Test
   void aLinkLastsFiveMinutesWhateverTheWallClockSays() {
@@ -54,28 +56,31 @@ class AuthenticatorTest {
 
   @Test
   void aTokenOutlivesAJumpOfItsNodesClock() {
-    // The operator's name needs no list of revocations.
-    String token =
-        tokens.mint(Caller.OPERATOR.analyst(), Optional.of(wall.plus(Duration.ofDays(1))), 1);
+    String token = tokens.mint("vera", Optional.of(wall.plus(Duration.ofDays(1))), 1);
     authenticator.verify(showing(token));
     wall = wall.plus(Duration.ofDays(30));
-    ExpectedFailure.of(
-        "bugs/token-expires-by-one-clock.md",
-        "expired",
-        () -> authenticator.verify(showing(token)));
+    assertEquals("vera", authenticator.verify(showing(token)).caller().analyst());
   }
 
   private static RequestHandler.Head showing(String token) {
     return new RequestHandler.Head("POST", "/api/v1/invitations", token, "", NODE, true);
   }
 
-  private static ClusterService unusedService() {
+  /** Judges a token's expiry by the date that the other clocks agree on. */
+  private ClusterService leader(Optional<Long> expiryMillis) {
     return (ClusterService)
         Proxy.newProxyInstance(
             AuthenticatorTest.class.getClassLoader(),
             new Class<?>[] {ClusterService.class},
-            (_, method, _) -> {
-              throw new AssertionError(method);
-            });
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "knownPolicy" -> Optional.of(ClusterPolicy.DEFAULT);
+                  case "from" -> leader(((Origin) arguments[0]).tokenExpiryMillis());
+                  default ->
+                      expiryMillis.orElseThrow() > agreed.toEpochMilli()
+                          ? CompletableFuture.completedFuture(null)
+                          : CompletableFuture.failedFuture(
+                              new Refusal(Refusal.Kind.UNAUTHENTICATED, "expired"));
+                });
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -7,8 +8,10 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
@@ -24,8 +27,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MetricsRouteTest {
+  @TempDir Path folder;
+
   @Test
-  void aTokenThatOnlyTheLeaderKnowsToBeRevokedIsRefused(@TempDir Path folder) throws IOException {
+  void aTokenThatOnlyTheLeaderKnowsToBeRevokedIsRefused() {
+    Refusal refusal = assertThrows(Refusal.class, () -> scrape(Refusal.Kind.UNAUTHENTICATED));
+    assertEquals(Refusal.Kind.UNAUTHENTICATED, refusal.kind());
+  }
+
+  @Test
+  void aNodeThatCannotHaveTheTokenCheckedSaysOnlyThat() throws IOException {
+    String text = new String(scrape(Refusal.Kind.UNAVAILABLE).body(), UTF_8);
+    assertEquals(
+        List.of("accrete_cluster_answers 0.0"),
+        text.lines().filter(line -> !line.startsWith("#")).toList());
+  }
+
+  private HttpReply scrape(Refusal.Kind verdict) throws IOException {
     HeapBudget heap = new HeapBudget(1 << 30);
     LocalNode node =
         new LocalNode(
@@ -42,26 +60,23 @@ class MetricsRouteTest {
             CompletableFuture::new,
             () -> false);
     RouteTable routes = new RouteTable();
-    new MetricsRoute(refusing(Refusal.Kind.UNAVAILABLE), node).addTo(routes);
+    new MetricsRoute(refusing(Refusal.Kind.UNAVAILABLE, verdict), node).addTo(routes);
     Origin revoked = Origin.of(new Caller("vera", false), 1);
 
     try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
-      Refusal refusal =
-          assertThrows(
-              Refusal.class, () -> routes.answer(revoked, "GET", "/metrics", new byte[0], room));
-      assertEquals(Refusal.Kind.UNAUTHENTICATED, refusal.kind());
+      return routes.answer(revoked, "GET", "/metrics", new byte[0], room);
     }
   }
 
-  /** Refuses for this reason, or as unauthenticated once it is shown the token. */
-  private static ClusterService refusing(Refusal.Kind kind) {
+  /** Refuses for this reason, or for the other once it is shown the token. */
+  private static ClusterService refusing(Refusal.Kind kind, Refusal.Kind verdict) {
     return (ClusterService)
         Proxy.newProxyInstance(
             MetricsRouteTest.class.getClassLoader(),
             new Class<?>[] {ClusterService.class},
             (_, method, _) ->
                 method.getName().equals("from")
-                    ? refusing(Refusal.Kind.UNAUTHENTICATED)
+                    ? refusing(verdict, verdict)
                     : CompletableFuture.failedFuture(new Refusal(kind, "refused")));
   }
 }

@@ -1,6 +1,9 @@
 package org.accrete.server.security;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
 import java.util.List;
@@ -18,11 +21,20 @@ class TokenSignerTest {
     String token = tokens.mint("v.rubin", Optional.of(NOW.plusSeconds(1)), 1);
     assertEquals(
         Optional.of(new Caller("v.rubin", false)),
-        tokens.check(token, NOW).map(TokenSigner.Verified::caller));
-    assertEquals(Optional.empty(), tokens.check(token, NOW.plusSeconds(1)));
+        tokens.check(token).map(TokenSigner.Verified::caller));
+    assertFalse(tokens.check(token).orElseThrow().hasExpiredBy(NOW));
+    assertTrue(tokens.check(token).orElseThrow().hasExpiredBy(NOW.plusSeconds(1)));
     assertEquals(
         Optional.of(Caller.OPERATOR),
-        tokens.check(tokens.operator(), NOW).map(TokenSigner.Verified::caller));
+        tokens.check(tokens.operator()).map(TokenSigner.Verified::caller));
+  }
+
+  @Test
+  void aNewSecretsOperatorDoesNotInheritARevocation() {
+    TokenSigner renewed = TokenSigner.random();
+    assertNotEquals(
+        tokens.check(tokens.operator()).orElseThrow().serial(),
+        renewed.check(renewed.operator()).orElseThrow().serial());
   }
 
   @Test
@@ -32,7 +44,7 @@ class TokenSignerTest {
     for (String forged :
         List.of(
             "", "ada.0" + signature, "operator.0" + signature, TokenSigner.random().operator())) {
-      assertEquals(Optional.empty(), tokens.check(forged, NOW), forged);
+      assertEquals(Optional.empty(), tokens.check(forged), forged);
     }
   }
 }

@@ -1,11 +1,11 @@
 package org.accrete.cli.command.cluster;
 
-import org.accrete.client.Client;
-import java.util.Map;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.util.Map;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.UserHome;
+import org.accrete.client.Client;
 import org.accrete.client.api.SignInLink;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,16 +1,17 @@
 package org.accrete.cli.command.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.accrete.client.api.SignInLink;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import java.util.HexFormat;
-import java.net.URI;
+
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.accrete.client.api.SignInLink;
 
 /**
  * A file that sends a browser on to a sign-in link. Every user of a machine can read a process's
@@ -18,7 +19,8 @@ import java.util.regex.Pattern;
  */
 final class SignInPage {
   /** Nothing in it can end an attribute. */
-  private static final Pattern LINK = Pattern.compile("(https?|file)://[^\"<>\\s]+#invitation=\\w+");
+  private static final Pattern LINK =
+      Pattern.compile("(https?|file)://[^\"<>\\s]+#invitation=\\w+");
 
   private SignInPage() {}
 

@@ -22,7 +22,9 @@ import picocli.CommandLine.Parameters;
           accrete token prometheus --monitoring\
         """)
 public final class TokenCommand extends Subcommand {
-  @Parameters(paramLabel = "ANALYST", description = "The name that their work goes by.")
+  @Parameters(
+      paramLabel = "ANALYST",
+      description = "The name that their work goes by. `operator` makes another operator's token.")
   private String analyst;
 
   @Option(
