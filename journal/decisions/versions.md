@@ -62,7 +62,6 @@ Of those, 22 were answered with a 412, and none acted. The checks of 21 promises
 
 ## What remains
 
-A copy that comes after 30 minutes is refused with a 412 or a 404, even if an earlier copy was the one that acted. Late copies of changes that destroy nothing are new requests:
-they can run a query, or save a relation whose name is free. A drop of all cached views at first needed no version, so as not to break scripts to protect a cache. But a held copy then acted where the old release had turned it away, so it needs one like any other drop. A revocation with no id acts again. Tickets used to stop some of these while a node held the copy.
+A copy that came after 30 minutes was at first taken for a new request, which [fingerprints](../bugs/request-repeated-after-its-receipt.md) have since mended. A drop of all cached views at first needed no version, so as not to break scripts to protect a cache. But a held copy then acted where the old release had turned it away, so it needs one like any other drop. A revocation with no id acts again. Tickets used to stop some of these while a node held the copy.
 
 **Tests.** `LateCopiesTest`, `SlowSaveTest`, `HeldUpRequestsTest`, and the late drops of `ReplacingAnalyst` in the fault check.

@@ -82,12 +82,12 @@ public final class CatalogueGc {
     retention.expired().forEach(this::forget);
     retention.surplus().forEach(this::evict);
     removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
-    removeIf(
-        RequestReceipt.class,
-        receipt ->
-            now - receipt.atMillis() > RequestReceipt.KEPT_MILLIS
-                && !receipt.isKeptForGood()
-                && !isOfKeptQuery(receipt));
+    new ReceiptCompaction(workingState)
+        .compact(
+            state.all(RequestReceipt.class).stream()
+                .filter(receipt -> now - receipt.atMillis() > RequestReceipt.KEPT_MILLIS)
+                .filter(receipt -> !receipt.isKeptForGood() && !isOfKeptQuery(receipt))
+                .toList());
     removeIf(TablePin.class, pin -> now > pin.untilMillis());
     removeIf(
         RefreshEntry.class,

@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.control.leader.Change.Success.IDEMPOTENT;
 import static org.accrete.control.leader.Change.Success.NEEDS_RECEIPT;
 import static org.accrete.control.leader.Change.Success.WRITES_RECEIPT;
@@ -10,14 +11,16 @@ import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.core.columns.Hashing;
 
 /**
  * A request that changes the catalogue, as the {@link RequestLedger} sees it.
  *
  * @param receipt the name of its receipt, which all its copies share
- * @param digest of its text
+ * @param digest of its text, or empty if no client sent it
+ * @param harmless whether it is a query that saves nothing
  */
-record Change(Caller caller, Success success, String receipt, String digest) {
+record Change(Caller caller, Success success, String receipt, String digest, boolean harmless) {
 
   /** What keeps a change that has succeeded from acting again. */
   enum Success {
@@ -33,7 +36,8 @@ record Change(Caller caller, Success success, String receipt, String digest) {
   static Optional<Change> of(LeaderRequest request, Optional<Origin> origin) {
     return switch (request) {
       case LeaderRequest.Submit r ->
-          named("submit", r.caller(), r.query().requestId(), WRITES_RECEIPT, origin);
+          named("submit", r.caller(), r.query().requestId(), WRITES_RECEIPT, origin)
+              .map(change -> r.query().saveAs().isEmpty() ? change.asHarmless() : change);
       case LeaderRequest.RefuseSubmission r ->
           named("submit", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
       case LeaderRequest.BeginLoad r ->
@@ -69,6 +73,19 @@ record Change(Caller caller, Success success, String receipt, String digest) {
     return "refused-" + receipt + " " + digest;
   }
 
+  /** Covers the text too, so that a script which uses an old id for a new request is obeyed. */
+  long fingerprint() {
+    return digest.isEmpty() ? 0 : Hashing.bytes((receipt + " " + digest).getBytes(UTF_8)) | 1;
+  }
+
+  RequestReceipt mark(RequestReceipt outcome) {
+    return outcome.withFingerprint(fingerprint(), harmless);
+  }
+
+  private Change asHarmless() {
+    return new Change(caller, success, receipt, digest, true);
+  }
+
   private static String verb(PolicyChange change) {
     return change
         .revocation()
@@ -79,7 +96,8 @@ record Change(Caller caller, Success success, String receipt, String digest) {
   private static Optional<Change> named(
       String verb, Caller caller, String id, Success success, Optional<Origin> origin) {
     String receipt = RequestReceipt.name(verb, caller, id);
-    return Optional.of(new Change(caller, success, receipt, origin.map(Origin::digest).orElse("")));
+    return Optional.of(
+        new Change(caller, success, receipt, origin.map(Origin::digest).orElse(""), false));
   }
 
   private static Optional<Change> namedByOrigin(

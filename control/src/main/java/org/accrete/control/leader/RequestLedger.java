@@ -12,17 +12,17 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.SpentRequests;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.query.Ledger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives every copy of a change the same answer, for 30 minutes.
+ * Gives every copy of a change the same answer.
  *
  * <p>Copies of one request take turns, so none is answered while another is under way. The outcome
  * is committed as a {@link RequestReceipt}, a refusal too, and later copies get that. A copy that
- * outlives its receipt is taken for a new request. It can still destroy nothing, because the
- * version that it names has passed.
+ * outlives its receipt is known by its fingerprint, among the {@link SpentRequests}.
  */
 final class RequestLedger {
   private static final long RECOUNT_MILLIS = 1_000;
@@ -78,6 +78,11 @@ final class RequestLedger {
                     .orElseGet(() -> repeat.apply(earlier.get().id())));
         return;
       }
+      Optional<LeaderReply> late = fateOf(change).map(this::replyToLateCopy);
+      if (late.isPresent()) {
+        reply = DeferredReply.of(late.get());
+        return;
+      }
       if (change.success() == Change.Success.NEEDS_RECEIPT) {
         checkRoom(change.caller());
       }
@@ -88,6 +93,17 @@ final class RequestLedger {
       } catch (Refusal refusal) {
         throw refuse(change, refusal);
       }
+    }
+
+    /** No final refusal may be given for a request that acted. */
+    private LeaderReply replyToLateCopy(SpentRequests.Fate fate) {
+      if (fate.refusal().isEmpty() && change.success() == Change.Success.NEEDS_RECEIPT) {
+        return repeat.apply(0);
+      }
+      return new LeaderReply.Refused(
+          fate.refusal().orElse(Refusal.Kind.UNAVAILABLE),
+          "this request was %s over 30 minutes ago; to make it again, draw a new request_id"
+              .formatted(fate.refusal().isPresent() ? "refused" : "carried out"));
     }
 
     @Override
@@ -117,10 +133,21 @@ final class RequestLedger {
         .or(() -> state.find(RequestReceipt.class, change.receipt()));
   }
 
+  private Optional<SpentRequests.Fate> fateOf(Change change) {
+    long fingerprint = change.fingerprint();
+    return workingState.state().all(SpentRequests.class).stream()
+        .filter(each -> each.fate().analyst().equals(change.caller().analyst()))
+        .filter(each -> each.has(fingerprint))
+        .map(SpentRequests::fate)
+        .findFirst();
+  }
+
   private void succeed(Change change) {
     underWay.remove(change.receipt());
     if (change.success() == Change.Success.NEEDS_RECEIPT) {
-      keep(new RequestReceipt(change.receipt(), 0, workingState.millis()));
+      keep(change.mark(new RequestReceipt(change.receipt(), 0, workingState.millis())));
+    } else {
+      receiptOf(change).map(change::mark).ifPresent(workingState::put);
     }
   }
 
@@ -129,7 +156,9 @@ final class RequestLedger {
     underWay.remove(change.receipt());
     if (!refusal.kind().isWorthRepeating()) {
       checkRoom(change.caller());
-      keep(RequestReceipt.refused(change.refusalReceipt(), refusal, workingState.millis()));
+      keep(
+          change.mark(
+              RequestReceipt.refused(change.refusalReceipt(), refusal, workingState.millis())));
     }
     return refusal;
   }

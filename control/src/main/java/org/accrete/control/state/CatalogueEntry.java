@@ -41,6 +41,7 @@ public sealed interface CatalogueEntry
         PolicyEntry,
         TimelineEntry,
         RequestReceipt,
+        SpentRequests,
         ClusterHistory {
 
   /** Putting an entry replaces the one with the same key. */

@@ -77,6 +77,8 @@ public enum EntryKind {
   RESTORED_RECIPE(StagedRecipe.class, false),
   @Tag(18)
   RECEIPT(RequestReceipt.class, false),
+  @Tag(73)
+  SPENT_REQUESTS(SpentRequests.class, false),
   @Tag(19)
   CLUSTER_HISTORY(ClusterHistory.class, true);
 

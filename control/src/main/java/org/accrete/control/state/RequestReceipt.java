@@ -9,13 +9,17 @@ import org.accrete.core.wire.Tag;
  * How a request ended, so that repeating it does nothing.
  *
  * @param id the query or load that it began, if any
+ * @param fingerprint of the request's id and text, for {@link SpentRequests}; 0 if it needs none
+ * @param harmless whether it is a query that saves nothing
  */
 @Tag(18)
 public record RequestReceipt(
     @Tag(1) String request,
     @Tag(2) long id,
     @Tag(3) long atMillis,
-    @Tag(4) Optional<Reason> refusal)
+    @Tag(4) Optional<Reason> refusal,
+    @Tag(5) long fingerprint,
+    @Tag(6) boolean harmless)
     implements CatalogueEntry {
   /** Every receipt is kept for this long at least. */
   public static final long KEPT_MILLIS = 30 * 60_000;
@@ -43,11 +47,19 @@ public record RequestReceipt(
 
   /** The receipt of a request that took effect. */
   public RequestReceipt(String request, long id, long atMillis) {
-    this(request, id, atMillis, Optional.empty());
+    this(request, id, atMillis, Optional.empty(), 0, false);
   }
 
   public static RequestReceipt refused(String request, Refusal refusal, long atMillis) {
-    return new RequestReceipt(request, 0, atMillis, Optional.of(Reason.of(refusal)));
+    return new RequestReceipt(request, 0, atMillis, Optional.of(Reason.of(refusal)), 0, false);
+  }
+
+  public RequestReceipt withFingerprint(long ofRequest, boolean isHarmless) {
+    return new RequestReceipt(request, id, atMillis, refusal, ofRequest, isHarmless);
+  }
+
+  public SpentRequests.Fate fate() {
+    return new SpentRequests.Fate(analyst(), harmless, refusal.map(Reason::kind));
   }
 
   /**

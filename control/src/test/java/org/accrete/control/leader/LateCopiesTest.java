@@ -434,12 +434,6 @@ class LateCopiesTest extends QueryScenario {
     assertFalse(reply instanceof LeaderReply.Refused, reply::toString);
   }
 
-  private LeaderReply ask(LeaderRequest request, Origin origin) {
-    var reply = cluster.deliver(request, Optional.of(origin));
-    cluster.pass(50);
-    return reply.get().orElseThrow();
-  }
-
   private boolean has(String dataset) {
     return cluster.state().find(DatasetEntry.class, dataset).isPresent();
   }

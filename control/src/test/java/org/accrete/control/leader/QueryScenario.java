@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Invocation;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
@@ -195,5 +196,11 @@ abstract class QueryScenario {
 
   static StageUsage usage(long work, long busiestWork, long peakBytes) {
     return new StageUsage(work, busiestWork, peakBytes, 0, ResourceUsage.NONE);
+  }
+
+  LeaderReply ask(LeaderRequest request, Origin origin) {
+    var reply = cluster.deliver(request, Optional.of(origin));
+    cluster.pass(50);
+    return reply.get().orElseThrow();
   }
 }
