@@ -198,7 +198,7 @@ public interface ClusterService {
   }
 
   /** A snapshot that was taken in the last two minutes, or the final one. */
-  CompletableFuture<KeptSnapshot> snapshot(long query, long sequence);
+  CompletableFuture<QueryResult> snapshot(long query, long sequence);
 
   /** The final outputs. Refused as {@code FAILED} unless the query is complete. */
   CompletableFuture<QueryResult> result(long query);

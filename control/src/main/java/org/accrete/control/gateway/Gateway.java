@@ -17,7 +17,6 @@ import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
@@ -429,11 +428,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<KeptSnapshot> snapshot(long query, long sequence) {
+  public CompletableFuture<QueryResult> snapshot(long query, long sequence) {
     return ask(
         new LeaderRequest.FindSnapshot(query, sequence),
         LeaderReply.Outputs.class,
-        reply -> new KeptSnapshot(reply.result(), reply.ageMillis()));
+        LeaderReply.Outputs::result);
   }
 
   @Override

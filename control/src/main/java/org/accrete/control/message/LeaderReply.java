@@ -90,11 +90,7 @@ public sealed interface LeaderReply {
   record Submitted(QueryRequest request, QueryInputs inputs) implements LeaderReply {}
 
   /** Only a snapshot that was taken earlier has an age. */
-  record Outputs(QueryResult result, long ageMillis) implements LeaderReply {
-    public Outputs(QueryResult result) {
-      this(result, 0);
-    }
-  }
+  record Outputs(QueryResult result) implements LeaderReply {}
 
   record StoredRelation(QueryResult.Relation relation) implements LeaderReply {}
 

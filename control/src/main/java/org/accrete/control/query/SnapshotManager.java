@@ -139,10 +139,7 @@ final class SnapshotManager {
     return state.all(PublishedSnapshot.class, query).stream()
         .filter(published -> published.sequence() == sequence)
         .findAny()
-        .map(published ->
-            new LeaderReply.Outputs(
-                answer(submission, false, sequence, published.tables()).result(),
-                workingState.millis() - published.atMillis()))
+        .map(published -> answer(submission, false, sequence, published.tables()))
         .orElseThrow(() ->
             Refusal.notFound(
                 "snapshot " + sequence + " of query " + query + " is gone; take another"));

@@ -65,16 +65,6 @@ class SnapshottingTest extends QueryScenario {
   }
 
   @Test
-  void aSnapshotIsFoundWithItsAge() {
-    long query = submit(ADA, request(REACH));
-    outputStage(query);
-    LeaderRequest find =
-        new LeaderRequest.FindSnapshot(query, snapshot(query, List.of()).sequence());
-    cluster.pass(100_000);
-    assertEquals(100, cluster.ask(find, LeaderReply.Outputs.class).ageMillis() / 1000);
-  }
-
-  @Test
   void requestsThatWaitTogetherShareOneSnapshot() {
     long query = submit(ADA, request(REACH));
     outputStage(query);

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
@@ -15,7 +14,6 @@ import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.check.ResultDirectives;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.ClusterService;
-import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
@@ -28,8 +26,6 @@ import org.accrete.core.rows.RelationSchema;
 final class ResultCache {
   private static final long FINAL = -1;
   private static final Duration RECHECK_AFTER = Duration.ofSeconds(5);
-  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SNAPSHOT_LIFETIME = Duration.ofMinutes(2);
 
   /** An answer, with the directives that say how to show it, and without its program. */
   record CachedResult(QueryResult answer, ResultDirectives directives) {
@@ -97,7 +93,6 @@ final class ResultCache {
   private final LongSupplier nanos;
   private final LruCache<Name, CachedResult> cache = new LruCache<>();
   private final LruCache<Name, Long> recheckAtNanos = new LruCache<>();
-  private final LruCache<Name, Long> expiredByNanos = new LruCache<>();
 
   ResultCache(ClusterService service, ProgramCompiler compiler, LongSupplier nanos) {
     this.nanos = nanos;
@@ -106,9 +101,7 @@ final class ResultCache {
   }
 
   CachedResult result(RouteRequest request, long query) {
-    return cache.get(
-        new Name(query, FINAL),
-        () -> describe(request, await(service.result(query)), Duration.ZERO));
+    return cache.get(new Name(query, FINAL), () -> describe(request, await(service.result(query))));
   }
 
   void forget(long query) {
@@ -118,42 +111,14 @@ final class ResultCache {
   CachedResult snapshot(RouteRequest request, long query, long sequence) {
     Name name = new Name(query, sequence);
     CachedResult found =
-        cache.get(
-            name,
-            () -> {
-              KeptSnapshot kept = await(service.snapshot(query, sequence));
-              return describe(request, kept.result(), Duration.ofMillis(kept.ageMillis()));
-            });
+        cache.get(name, () -> describe(request, await(service.snapshot(query, sequence))));
     long now = nanos.getAsLong();
-    boolean mayBeAlive = now - expiredByNanos.get(name, () -> now) < 0;
     if (now - recheckAtNanos.get(name, () -> now) >= 0) {
-      // An analyst's request needs a leader in any case, to be admitted.
-      if (mayBeAlive && request.caller().operator()) {
-        refuseIfExpired(name);
-      } else {
-        await(service.snapshot(query, sequence));
-      }
+      // The newest snapshot's tables outlive it, so only the leader can say that it is gone.
+      await(service.snapshot(query, sequence));
       postponeRecheck(name);
     }
     return found;
-  }
-
-  /**
-   * The newest snapshot's tables outlive it, since the next is merged with them. So only the leader
-   * can say that it is gone. While there is no leader, the operator is still served its pages.
-   */
-  private void refuseIfExpired(Name name) {
-    try {
-      await(
-          service
-              .snapshot(name.query(), name.sequence())
-              .copy()
-              .orTimeout(RECHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
-    } catch (Refusal refusal) {
-      if (refusal.kind() == Refusal.Kind.NOT_FOUND) {
-        throw refusal;
-      }
-    }
   }
 
   private void postponeRecheck(Name name) {
@@ -162,13 +127,12 @@ final class ResultCache {
 
   CachedResult takeSnapshot(RouteRequest request, long query) {
     QueryResult taken = await(service.from(request.origin()).snapshot(request.caller(), query));
-    return describe(request, taken, Duration.ZERO);
+    return describe(request, taken);
   }
 
-  private CachedResult describe(RouteRequest request, QueryResult result, Duration age) {
+  private CachedResult describe(RouteRequest request, QueryResult result) {
     Name name = new Name(result.query(), result.sequence());
     postponeRecheck(name);
-    expiredByNanos.put(name, nanos.getAsLong() + SNAPSHOT_LIFETIME.minus(age).toNanos());
     // Another request may have compiled the program while this one waited.
     return cache.get(
         name,

@@ -18,7 +18,6 @@ import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
-import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
@@ -39,8 +38,7 @@ class ResultCacheTest {
   private static final QueryResult SNAPSHOT = new QueryResult(1, false, 7, "", List.of());
 
   private final HeapBudget heap = new HeapBudget(1 << 30);
-  private CompletableFuture<KeptSnapshot> leadersReply = foundAtAge(0);
-  private Caller reader = Caller.OPERATOR;
+  private CompletableFuture<QueryResult> leadersReply = CompletableFuture.completedFuture(SNAPSHOT);
   private int questions;
   private long nanos;
   private ResultCache results;
@@ -83,19 +81,14 @@ class ResultCacheTest {
   }
 
   @Test
-  void pagesShareOneQuestionAndDoNotNeedALeader() {
+  void pagesShareOneQuestion() {
     readAt(0);
     readAt(1);
     assertEquals(1, questions);
-    leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
-    assertEquals(SNAPSHOT, readAt(30));
-    leadersReply = new CompletableFuture<>();
-    assertEquals(SNAPSHOT, readAt(60));
   }
 
   @Test
-  void anAnalystWaitsForASlowLeader() {
-    reader = new Caller("vera", false);
+  void aReaderWaitsForASlowLeader() {
     readAt(112);
     leadersReply = new CompletableFuture<>();
     CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
@@ -104,19 +97,9 @@ class ResultCacheTest {
   }
 
   @Test
-  void aSnapshotThatIsSurelyTooOldIsNotServedWithoutALeader() {
+  void aSnapshotIsNotServedWithoutALeader() {
     readAt(0);
     leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
-    assertEquals(SNAPSHOT, readAt(115));
-    assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
-  }
-
-  @Test
-  void norIsOneThatThisNodeFirstSawLateInItsLife() {
-    leadersReply = foundAtAge(112);
-    readAt(112);
-    leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
-    assertEquals(SNAPSHOT, readAt(119));
     assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
   }
 
@@ -150,14 +133,11 @@ class ResultCacheTest {
         new QueryResult(1, true, 1, program, relations), new ProgramCache(0));
   }
 
-  private static CompletableFuture<KeptSnapshot> foundAtAge(long seconds) {
-    return CompletableFuture.completedFuture(new KeptSnapshot(SNAPSHOT, 1000 * seconds));
-  }
-
   private QueryResult readAt(long seconds) {
     nanos = Duration.ofSeconds(seconds).toNanos();
     try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
-      RouteRequest request = new RouteRequest(Origin.of(reader, 0), Map.of(), new byte[0], room);
+      RouteRequest request =
+          new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room);
       return results.snapshot(request, SNAPSHOT.query(), SNAPSHOT.sequence()).answer();
     }
   }

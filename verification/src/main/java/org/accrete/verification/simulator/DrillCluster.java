@@ -356,8 +356,7 @@ public final class DrillCluster {
 
   /** Reads the rows of a snapshot by its number, as the readers of its pages do. */
   public void read(QueryResult snapshot) {
-    QueryResult found =
-        ask(service -> service.snapshot(snapshot.query(), snapshot.sequence())).result();
+    QueryResult found = ask(service -> service.snapshot(snapshot.query(), snapshot.sequence()));
     await(QuerySession.read(client, found));
   }
 
