@@ -91,7 +91,7 @@ public final class ErrorReporter {
   private static int exitCode(ClusterError refusal) {
     return switch (refusal.kind()) {
       case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
-      case FAILED, CONFLICT, PRECONDITION_FAILED, PRECONDITION_REQUIRED -> FAILED;
+      case FAILED, CONFLICT, GONE, PRECONDITION_FAILED, PRECONDITION_REQUIRED -> FAILED;
       case UNAVAILABLE, STALLED, NO_QUORUM -> UNAVAILABLE;
     };
   }

@@ -19,6 +19,8 @@ public record ErrorResponse(Kind kind, String message, List<Diagnostic> diagnost
     NOT_FOUND(404),
     /** The nodes' copies of an input may differ: load it again, comparing every byte. */
     CONFLICT(409),
+    /** An earlier copy of the request may have taken effect, and its outcome is no longer kept. */
+    GONE(410),
     /** The change's target has changed since the version that it names. */
     PRECONDITION_FAILED(412),
     /** The change would destroy something, and names no version. */

@@ -42,7 +42,10 @@ public final class Refusal extends RuntimeException {
     PRECONDITION_REQUIRED,
     /** Its target has changed since the version that it names. */
     @Tag(10)
-    PRECONDITION_FAILED;
+    PRECONDITION_FAILED,
+    /** An earlier copy of the request may have taken effect, and its outcome is no longer kept. */
+    @Tag(11)
+    GONE;
 
     public boolean isWorthRepeating() {
       return this == UNAVAILABLE || this == STALLED;
@@ -66,6 +69,10 @@ public final class Refusal extends RuntimeException {
 
   public static Refusal failed(String message) {
     return new Refusal(Kind.FAILED, message);
+  }
+
+  public static Refusal gone(String message) {
+    return new Refusal(Kind.GONE, message);
   }
 
   public static Refusal unavailable(String message) {

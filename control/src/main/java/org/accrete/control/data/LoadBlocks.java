@@ -180,7 +180,7 @@ final class LoadBlocks {
     if (closedPart(table, block).isPresent()) {
       return true;
     } else if (!state.hasTable(table)) {
-      throw Refusal.unavailable(
+      throw Refusal.gone(
           "load " + load.id() + " has ended, and no longer knows whether it had this block");
     }
     throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");

@@ -165,8 +165,8 @@ public final class LoadManager {
 
   public DeferredReply commit(Caller caller, long id, long count) {
     if (registry.isForgotten(caller, id)) {
-      // A final refusal would say that no earlier copy of this request has committed it.
-      throw Refusal.unavailable(
+      // Any other refusal would say that no earlier copy of this request has committed it.
+      throw Refusal.gone(
           "load "
               + id
               + " ended over 30 minutes ago, and the cluster no longer knows how; start it again"

@@ -39,6 +39,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.PolicyEntry;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageDecisions;
@@ -272,7 +273,12 @@ public final class Leader {
   private LeaderReply repeat(LeaderRequest request, long id) {
     return switch (request) {
       case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.submittedBefore(id);
-      case LeaderRequest.BeginRefresh _ -> queries.refreshes().status(id);
+      case LeaderRequest.BeginRefresh _ ->
+          workingState.state().find(RefreshEntry.class, id).isPresent()
+              ? queries.refreshes().status(id)
+              : new LeaderReply.Refused(
+                  Refusal.Kind.GONE,
+                  "this request has already run as refresh " + id + ", whose report has gone");
       case LeaderRequest.BeginLoad _,
           LeaderRequest.BeginReplacement _,
           LeaderRequest.BeginSnapshotDrop _ ->

@@ -95,13 +95,12 @@ final class RequestLedger {
       }
     }
 
-    /** No final refusal may be given for a request that acted. */
     private LeaderReply replyToLateCopy(SpentRequests.Fate fate) {
       if (fate.refusal().isEmpty() && change.success() == Change.Success.NEEDS_RECEIPT) {
         return repeat.apply(0);
       }
       return new LeaderReply.Refused(
-          fate.refusal().orElse(Refusal.Kind.UNAVAILABLE),
+          fate.refusal().orElse(Refusal.Kind.GONE),
           "this request was %s over 30 minutes ago; to make it again, draw a new request_id"
               .formatted(fate.refusal().isPresent() ? "refused" : "carried out"));
     }

@@ -381,10 +381,10 @@ public final class QueryManager implements ClusteringQueries {
     return new LeaderReply.Queries(List.of(statusReporter.of(submission(query), true)));
   }
 
-  /** For a copy of the query's submission. A final refusal would say that it had not acted. */
+  /** For a copy of the query's submission. Any other refusal would say that it had not acted. */
   public LeaderReply submittedBefore(long query) {
     if (state.find(SubmissionEntry.class, query).isEmpty()) {
-      throw Refusal.unavailable(
+      throw Refusal.gone(
           "this request has already run as query " + query + ", which has since been deleted");
     }
     return status(query);

@@ -335,7 +335,7 @@ class LateCopiesTest extends QueryScenario {
     cluster.pass(Duration.ofMinutes(29).toMillis());
     assertInstanceOf(LeaderReply.Datasets.class, ask(commit, origin(ADA, id)));
     cluster.pass(Duration.ofMinutes(33).toMillis());
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(commit, origin(ADA, id)));
+    assertRefused(Refusal.Kind.GONE, ask(commit, origin(ADA, id)));
     assertTrue(cluster.state().all(LoadEntry.class).isEmpty());
   }
 
@@ -358,7 +358,7 @@ class LateCopiesTest extends QueryScenario {
 
     LeaderRequest copy =
         new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, LeaderFixture.EDGE.types(), 1);
-    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(copy).kind());
+    assertEquals(Refusal.Kind.GONE, cluster.refusal(copy).kind());
   }
 
   @Test
@@ -368,8 +368,7 @@ class LateCopiesTest extends QueryScenario {
     finish(query);
     cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
 
-    assertEquals(
-        Refusal.Kind.UNAVAILABLE, cluster.refusal(new LeaderRequest.Submit(ADA, request)).kind());
+    assertEquals(Refusal.Kind.GONE, cluster.refusal(new LeaderRequest.Submit(ADA, request)).kind());
   }
 
   @Test

@@ -53,7 +53,7 @@ class SpentRequestsTest extends QueryScenario {
     passWeeks();
 
     for (LeaderRequest each : copies) {
-      assertEquals(Refusal.Kind.UNAVAILABLE, refusal(each, origin(0)));
+      assertEquals(Refusal.Kind.GONE, refusal(each, origin(0)));
     }
     assertEquals(List.of(), cluster.state().all(SubmissionEntry.class));
   }

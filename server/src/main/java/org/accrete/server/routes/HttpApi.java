@@ -244,6 +244,7 @@ public final class HttpApi implements RequestHandler {
       case UNAVAILABLE ->
           HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, localNode.withObstacle(message));
       case CONFLICT -> HttpReply.of(ErrorResponse.Kind.CONFLICT, message);
+      case GONE -> HttpReply.of(ErrorResponse.Kind.GONE, message);
       case PRECONDITION_FAILED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_FAILED, message);
       case PRECONDITION_REQUIRED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_REQUIRED, message);
       case STALLED -> HttpReply.of(ErrorResponse.Kind.STALLED, localNode.withObstacle(message));
