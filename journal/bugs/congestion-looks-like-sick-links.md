@@ -16,6 +16,6 @@ and a round that waited three seconds for one of them was enough evidence by its
 
 **What it gains.** [The record of the run](../runs/release-0.2-on-machines.md#200-machines) has the verdicts of the same load on the same machines afterwards.
 
-**What it costs.** A link that really is slow is named about two seconds later. One that is slow only between two nodes blames neither.
+**What it costs.** A link that really is slow is named about two seconds later. One that is slow only between two nodes [needed a rule of its own](slow-link-of-two.md).
 
 **The test** is `FailSlowDetectorTest.aBacklogAtOnePeerIsNotHeldAgainstTheNodeThatWaitsForIt`.

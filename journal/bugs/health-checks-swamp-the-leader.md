@@ -13,5 +13,4 @@ Between the two, the leader's control thread spent 33% of its samples on ranking
 
 **The test** is `FailSlowDetectorTest.fewOfHundredsOfSuspectsAreTestedAtOnce`.
 
-**Still open.** Suspects are tested slowest first. So a sick node is never tested while enough healthy ones steadily report more strain: two among 8 nodes, 25 among 200, and now five among 1,000.
-`8dd185ec`, on the branch `suspects-take-turns`, gives every second place to the suspect that has waited longest, and has a test. It was left out because the drills have not run with it.
+**What it cost.** The limit [let busy nodes hide a sick one](busy-nodes-hide-a-sick-one.md).

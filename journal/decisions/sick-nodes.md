@@ -81,7 +81,7 @@ That names no node. We do not know whether a batch was dropped or the stage's ti
 - A hung disk is noticed only once something calls it. If the first call is a stage's seal, the node's partitions are done again.
 - One unreadable page of a mapped file, on a disk that otherwise works, passes the test. The watchdog ends that node after ten minutes.
 - The correction for the clock rate, and hung reads through a mapping, have never met a real fault.
-- A link that is slow only between two nodes blames neither, since [a verdict must be confirmed against other partners](../bugs/congestion-looks-like-sick-links.md).
+- A link that is slow only between two nodes [takes about half a minute to name](../bugs/slow-link-of-two.md).
 
 ## Short pauses
 

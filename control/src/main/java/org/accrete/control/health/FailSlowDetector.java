@@ -1,5 +1,6 @@
 package org.accrete.control.health;
 
+import java.util.stream.Collectors;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -74,6 +75,8 @@ public final class FailSlowDetector {
 
   private record Baseline(double rate, long atNanos) {}
 
+  private record Complaint(NodeId partner, String reason) {}
+
   private record Recovery(int relapses, long atNanos) {}
 
   private final Supplier<ClusterView> view;
@@ -83,11 +86,13 @@ public final class FailSlowDetector {
   private final Listener listener;
   private final long evidenceNanos;
   private final StrainReports strains = new StrainReports();
+  private final SlowPairs pairs = new SlowPairs();
   private final Map<Resource, Set<NodeId>> suspects = new EnumMap<>(Resource.class);
   private final Map<Subject, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Subject, Long> clearedAt = new HashMap<>();
   private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
   private final Map<NodeId, Recovery> recoveries = new HashMap<>();
+  private final long startNanos;
   private long nextTest;
   private long lookAt;
 
@@ -108,7 +113,8 @@ public final class FailSlowDetector {
         TIMEOUTS_OF_EVIDENCE
             * Math.max(timings.silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
     nextTest = firstTest;
-    lookAt = clock.nanos();
+    startNanos = clock.nanos();
+    lookAt = startNanos;
   }
 
   public void handle(NodeId from, HealthMessage message) {
@@ -137,7 +143,7 @@ public final class FailSlowDetector {
       // A look costs more with each node, and reports change less often.
       long multiplier = ClusterSize.healthMultiplier(view.get().live().size());
       lookAt = now + multiplier * multiplier * timings.heartbeatNanos();
-      clearedAt.values().removeIf(at -> now - at > evidenceNanos);
+      clearedAt.keySet().removeIf(subject -> !view.get().isLive(subject.node()));
       for (Member member : view.get().sick()) {
         member.sickness().ifPresent(sickness -> open(member, sickness.resource(), now));
       }
@@ -148,21 +154,32 @@ public final class FailSlowDetector {
     }
   }
 
-  /** Tests take something from queries, so only a few nodes have them in any few seconds. */
+  /**
+   * Tests take something from queries, so only a few nodes have them in any few seconds. A
+   * suspect's claim grows with its slowdown and with its wait, so busy nodes cannot hide a sick one.
+   */
   private void openForSuspects(Resource resource, long now) {
     ClusterView cluster = view.get();
-    long recent =
-        Stream.concat(inquiries.keySet().stream(), clearedAt.keySet().stream())
+    Set<NodeId> recent =
+        Stream.concat(
+                inquiries.keySet().stream(),
+                clearedAt.keySet().stream().filter(each -> waited(each, now) <= evidenceNanos))
             .filter(subject -> subject.resource() == resource && cluster.isWell(subject.node()))
-            .count();
-    suspects.put(resource, new LinkedHashSet<>(strains.suspects(resource, cluster, now)));
-    suspects(resource).stream()
-        .map(node -> new Subject(node, resource))
-        .filter(subject -> !clearedAt.containsKey(subject) && !inquiries.containsKey(subject))
-        .limit(Math.max(0, mostSuspects(cluster.live().size()) - recent))
-        .flatMap(subject -> cluster.findLive(subject.node()).stream())
-        .toList()
+            .map(Subject::node)
+            .collect(Collectors.toSet());
+    Map<NodeId, Double> claims = strains.suspects(resource, cluster, now);
+    claims.replaceAll((node, slowdown) -> slowdown * waited(new Subject(node, resource), now));
+    suspects.put(resource, claims.keySet());
+    claims.entrySet().stream()
+        .filter(claim -> !recent.contains(claim.getKey()))
+        .sorted(Map.Entry.<NodeId, Double>comparingByValue().reversed())
+        .limit(Math.max(0, mostSuspects(cluster.live().size()) - recent.size()))
+        .flatMap(claim -> cluster.findLive(claim.getKey()).stream())
         .forEach(member -> open(member, resource, now));
+  }
+
+  private long waited(Subject subject, long now) {
+    return now - clearedAt.getOrDefault(subject, startNanos);
   }
 
   private static int mostSuspects(int nodes) {
@@ -170,7 +187,7 @@ public final class FailSlowDetector {
     return Math.max(2, Math.min(nodes / 8, affordable));
   }
 
-  /** As of the last look, the slowest first. */
+  /** As of the last look. */
   private Set<NodeId> suspects(Resource resource) {
     return suspects.getOrDefault(resource, Set.of());
   }
@@ -203,6 +220,9 @@ public final class FailSlowDetector {
     /** How many tests have failed since the evidence would have sufficed for another resource. */
     private int confirmations;
 
+    /** Why the link to the peer that it waits for most would be called slow. */
+    private Optional<Complaint> complaint = Optional.empty();
+
     Inquiry(Subject subject, Member member, long now) {
       this.subject = subject;
       process = member.identity();
@@ -232,7 +252,7 @@ public final class FailSlowDetector {
       Resource resource = subject.resource();
       Optional<NodeId> partner =
           resource == Resource.LINK && confirmations == 0
-              ? strains.worstPeer(member.id())
+              ? pairs.partnerOfBlamed(member.id()).or(() -> strains.worstPeer(member.id()))
               : Optional.empty();
       List<NodeId> peers =
           TestRound.choosePeers(
@@ -250,6 +270,7 @@ public final class FailSlowDetector {
     private void judge(Member member, TestResult result, long now) {
       Optional<Double> ofPeers =
           round.flatMap(confirmations == 0 ? TestRound::rateOfPeers : TestRound::rateOfSlowestPeer);
+      NodeId partner = round.orElseThrow().partner();
       round = Optional.empty();
       ofPeers
           .filter(rate -> rate > 0)
@@ -265,13 +286,29 @@ public final class FailSlowDetector {
         checkUp(member, passed, now);
       } else if (passed) {
         clear(now);
+        if (subject.resource() == Resource.LINK) {
+          complaint.ifPresentOrElse(each -> judgePair(member, each, now), () -> pairs.passed(member.id()));
+        }
       } else if (ofPeers.isEmpty() || !isConclusive(result, now)) {
         hasFailed = true;
       } else if (subject.resource() == Resource.LINK && confirmations < CONFIRMATIONS_OF_A_LINK) {
-        confirmations++;
+        if (confirmations++ == 0) {
+          complaint = Optional.of(new Complaint(partner, Speeds.describeLinkTo(partner, result, ofPeers.get())));
+        }
       } else {
         listener.fellSick(
             member, subject.resource(), Speeds.describe(subject.resource(), result, ofPeers.get()));
+      }
+    }
+
+    /** Either end's partitions would do, so the leader keeps its own, and the lead. */
+    private void judgePair(Member member, Complaint link, long now) {
+      pairs.failed(member.id(), link.partner(), now);
+      if (pairs.isSlow(member.id(), link.partner(), now)
+          && view.get().isWell(link.partner())
+          && !view.get().epoch().leader().equals(member.id())) {
+        pairs.blame(member.id(), link.partner());
+        listener.fellSick(member, Resource.LINK, link.reason());
       }
     }
 
@@ -291,6 +328,7 @@ public final class FailSlowDetector {
       } else if (now - contradictedSince
           >= PROBATION_NANOS * (1 + Math.min(relapses, MOST_RELAPSES))) {
         recoveries.put(member.id(), new Recovery(relapses, now));
+        pairs.clear(member.id());
         listener.recovered(member);
       }
     }

@@ -1,5 +1,6 @@
 package org.accrete.control.health;
 
+import org.accrete.core.env.NodeId;
 import java.util.Locale;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.message.HealthMessage.TestResult;
@@ -36,6 +37,10 @@ final class Speeds {
               : compare("its disk moves", result.rate(), others);
       case LINK -> compare("its link carries", result.rate(), others);
     };
+  }
+
+  static String describeLinkTo(NodeId partner, TestResult result, double others) {
+    return compare("its link to " + partner + " carries", result.rate(), others);
   }
 
   private static String compare(String subject, double rate, double others) {

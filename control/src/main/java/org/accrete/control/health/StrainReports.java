@@ -20,6 +20,8 @@ final class StrainReports {
   /** Among three nodes, a slow link counts only twice as much against its node as the others. */
   private static final double LEAST_EXCESS_OF_LINKS = 1.5;
 
+  private static final int ENDS_OF_A_LINK = 2;
+
   private record Report(Strain strain, long atNanos) {}
 
   private final Map<NodeId, Report> latest = new TreeMap<>();
@@ -28,22 +30,19 @@ final class StrainReports {
     latest.put(from, new Report(strain, now));
   }
 
-  /** The healthy nodes that seem slower than most, the slowest first. */
-  List<NodeId> suspects(Resource resource, ClusterView view, long now) {
+  /** The healthy nodes that seem slower than most, with their slowdowns. */
+  Map<NodeId, Double> suspects(Resource resource, ClusterView view, long now) {
     long keptNanos = KEPT_SAMPLES * HealthMonitor.sampleNanos(view);
     latest.values().removeIf(report -> now - report.atNanos() > keptNanos);
     Map<NodeId, Double> slowdowns = resource == Resource.LINK ? ofLinks(view) : own(resource, view);
     // Starved processors make every disk seem as slow as they are.
     double least =
         resource == Resource.LINK
-            ? LEAST_EXCESS_OF_LINKS * median(slowdowns, view)
+            ? LEAST_EXCESS_OF_LINKS * ranked(slowdowns, Math.max(ENDS_OF_A_LINK, view.live().size() / 2))
             : LEAST_EXCESS
                 * Math.max(median(slowdowns, view), median(own(Resource.PROCESSOR, view), view));
-    return slowdowns.entrySet().stream()
-        .filter(each -> each.getValue() >= least)
-        .sorted(Map.Entry.<NodeId, Double>comparingByValue().reversed())
-        .map(Map.Entry::getKey)
-        .toList();
+    slowdowns.values().removeIf(slowdown -> slowdown < least);
+    return slowdowns;
   }
 
   /** The other end of the node's slowest link, in either direction. */
@@ -88,9 +87,14 @@ final class StrainReports {
   }
 
   private static double median(Map<NodeId, Double> slowdowns, ClusterView view) {
+    return ranked(slowdowns, view.live().size() / 2);
+  }
+
+  /** The greatest slowdown after so many greater ones. */
+  private static double ranked(Map<NodeId, Double> slowdowns, int greater) {
     return slowdowns.values().stream()
         .sorted(Comparator.reverseOrder())
-        .skip(view.live().size() / 2)
+        .skip(greater)
         .findFirst()
         .orElse(1.0);
   }

@@ -1,5 +1,6 @@
 package org.accrete.control.health;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -87,6 +88,11 @@ final class TestRound {
     return resource == Resource.LINK && peers.size() < 2 ? List.of() : peers;
   }
 
+  /** The other end of the subject's link. */
+  NodeId partner() {
+    return Objects.requireNonNull(partners.get(subject));
+  }
+
   void add(NodeId from, TestResult result) {
     if (result.test() == id) {
       results.put(from, result);
@@ -117,7 +123,7 @@ final class TestRound {
   Optional<Double> rateOfPeers() {
     if (resource == Resource.LINK
         && partners.size() > 1
-        && !results.containsKey(partners.get(subject))) {
+        && !results.containsKey(partner())) {
       return Optional.of(0.0);
     }
     List<Double> rates = ratesOfPeers();

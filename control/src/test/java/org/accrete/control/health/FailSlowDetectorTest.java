@@ -1,5 +1,7 @@
 package org.accrete.control.health;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -53,6 +55,9 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
           this);
   private int tests;
 
+  /** The link between these two carries nothing. */
+  private Set<NodeId> slowPair = Set.of();
+
   @Test
   void aSlowNodeIsSickAfterAFewSeconds() {
     slowDown(SLOW, 0.1);
@@ -89,6 +94,47 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
     members.subList(0, 400).forEach(member -> strains.put(member.id(), strain));
     pass(2);
     assertEquals(5, tests);
+  }
+
+  @Test
+  void aSickNodeIsTestedAlthoughBusierOnesKeepReporting() {
+    Strain strain = new Strain(Map.of(Resource.PROCESSOR, 50.0), Map.of());
+    members.subList(0, 3).forEach(member -> strains.put(member.id(), strain));
+    strains.put(SLOW, strain);
+    pass(30);
+    slowDown(SLOW, 0.1);
+    pass(60);
+    assertEquals(List.of(SLOW), sick());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void oneEndOfALinkThatStaysSlowIsSickUntilThatLinkIsMended(int nodes) {
+    members.subList(nodes, members.size()).clear();
+    slowDownLink(Members.id(1), Members.id(2));
+    pass(15);
+    assertEquals(List.of(), sick());
+    pass(40);
+    for (int second = 0; second < 120; second++) {
+      assertEquals(1, sick().size());
+      assertTrue(slowPair.containsAll(sick()));
+      pass(1);
+    }
+    slowPair = Set.of();
+    strains.clear();
+    pass(15);
+    assertEquals(List.of(), sick());
+  }
+
+  @Test
+  void aLinkThatIsSlowOnlyAtTimesBlamesNeitherEnd() {
+    for (int spell = 0; spell < 10; spell++) {
+      slowDownLink(Members.id(1), Members.id(2));
+      pass(15);
+      assertEquals(List.of(), sick());
+      slowPair = Set.of();
+      pass(8);
+    }
   }
 
   @Test
@@ -183,6 +229,11 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
     strains.put(node, new Strain(Map.of(Resource.PROCESSOR, 1 / speed), Map.of()));
   }
 
+  private void slowDownLink(NodeId one, NodeId other) {
+    slowPair = Set.of(one, other);
+    strains.put(one, new Strain(Map.of(), Map.of(other, 50.0)));
+  }
+
   private List<NodeId> sick() {
     return Members.view(members).sick().stream().map(Member::id).toList();
   }
@@ -204,7 +255,7 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
       requests.forEach((node, asked) -> {
         for (TestRequest request : asked) {
           double rate = speeds.getOrDefault(node, 1.0) * Speeds.healthyRate(request.resource());
-          boolean carriesNothing = node.equals(SLOW) && backlogged.contains(request.partner());
+          boolean carriesNothing = (node.equals(SLOW) && backlogged.contains(request.partner())) || slowPair.containsAll(List.of(node, request.partner()));
           detector.handle(node, new TestResult(request.test(), carriesNothing ? 0 : rate, 0));
         }
       });

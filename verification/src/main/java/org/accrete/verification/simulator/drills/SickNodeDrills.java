@@ -30,6 +30,7 @@ final class SickNodeDrills {
           sickInMidQuery("SLOW_DISK", FaultType.SLOW_DISK, Resource.DISK),
           sickInMidQuery("HUNG_DISK", FaultType.HUNG_DISK, Resource.DISK),
           sickInMidQuery("SLOW_LINK", FaultType.SLOW_LINK, Resource.LINK),
+          new Drill("SLOW_LINK_OF_TWO", DrillSettings.slow(8), SickNodeDrills::slowLinkOfTwo),
           new Drill("SICK_LEADER_OF_THREE", DrillSettings.slow(3), SickNodeDrills::sickLeader),
           new Drill("HUNG_DISK_IN_A_LOAD", DrillSettings.of(4), SickNodeDrills::hungDiskInALoad),
           new Drill("GROWING_PAUSES", DrillSettings.of(5), SickNodeDrills::growingPauses),
@@ -76,6 +77,24 @@ final class SickNodeDrills {
               60,
               () -> sick(cluster).isEmpty() && owns(cluster, victim));
         });
+  }
+
+  /** Each of the two reaches every other node at full speed. One of them gives up its work. */
+  private static void slowLinkOfTwo(DrillCluster cluster) {
+    long query = cluster.submit(paths(cluster));
+    cluster.advance(15 * SECOND);
+    List<NodeId> two = cluster.twoHolders();
+    Runnable mend =
+        cluster
+            .network()
+            .throttle(
+                frame -> !frame.traffic().urgent() && !frame.from().equals(frame.to()) && two.containsAll(List.of(frame.from(), frame.to())),
+                200);
+    await(cluster, "one end has no work", 40, () -> !two.stream().allMatch(node -> owns(cluster, node)));
+    cluster.finish(query);
+    await(cluster, "it alone is still named", 0, () -> sick(cluster).size() == 1 && two.containsAll(sick(cluster).keySet()));
+    mend.run();
+    await(cluster, "both have work again", 60, () -> sick(cluster).isEmpty() && two.stream().allMatch(node -> owns(cluster, node)));
   }
 
   private static void sickLeader(DrillCluster cluster) {
