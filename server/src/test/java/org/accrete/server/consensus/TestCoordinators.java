@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -288,7 +289,7 @@ final class TestCoordinators implements AutoCloseable {
     return entries;
   }
 
-  /** Commits many entries in order. If the leader changes, some may be repeated. */
+  /** Commits many entries in order. Only a change of leader excuses a failure, and repeats some. */
   void commitAll(List<String> entries) {
     for (int from = 0; from < entries.size(); from += ENTRIES_AT_ONCE) {
       List<String> batch = entries.subList(from, Math.min(entries.size(), from + ENTRIES_AT_ONCE));
@@ -296,13 +297,18 @@ final class TestCoordinators implements AutoCloseable {
           "a batch of entries",
           () -> {
             RaftConsensus leader = consensus(leader());
-            return CompletableFuture.allOf(
+            OptionalLong term = leader.leadingTerm();
+            boolean committed = CompletableFuture.allOf(
                     batch.stream()
                         .map(entry -> leader.propose(entry.getBytes(UTF_8)))
                         .toArray(CompletableFuture[]::new))
                 .orTimeout(PATIENCE.toSeconds() / 3, TimeUnit.SECONDS)
                 .handle((_, failure) -> failure == null)
                 .join();
+            if (!committed && term.isPresent()) {
+              await("the end of the term that failed a batch", () -> !leader.leadingTerm().equals(term));
+            }
+            return committed;
           });
     }
   }
