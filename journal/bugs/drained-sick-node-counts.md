@@ -8,6 +8,4 @@
 
 **Fix.** They no longer count. It costs nothing.
 
-**What remains.** A sick node that cannot be spared still answers 200 at `/api/v1/readiness`. That has no test.
-
 **Test.** `FullDiskExclusionsTest`.

@@ -1,5 +1,6 @@
 package org.accrete.client;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -55,6 +56,9 @@ final class HedgedCall {
   private record Doubted(String node, String why) implements Event {}
 
   private record Alive(String node) implements Event {}
+
+  /** The node is worth waiting for, but another is asked as well. */
+  private record Sick(String node) implements Event {}
 
   private final ClientTransport transport;
   private final KnownNodes knownNodes;
@@ -145,6 +149,11 @@ final class HedgedCall {
           case Doubted(String node, String why) -> {
             refusals.put(node, why);
             note(new Missed(node, why, false));
+          }
+          case Sick(String node) -> {
+            if (attempts.containsKey(node)) {
+              lastHeardNanos = System.nanoTime();
+            }
           }
           case Alive(String node) -> {
             probes.remove(node);
@@ -242,7 +251,13 @@ final class HedgedCall {
   }
 
   private void probe(String node, RequestAttempt attempt) {
-    if (exchange(node, PROBE, attempt) instanceof Answered) {
+    Event outcome = exchange(node, PROBE, attempt);
+    while (outcome instanceof Sick && !attempt.abandoned()) {
+      report(outcome, attempt);
+      LockSupport.parkNanos(PROBE_TIMEOUT.toNanos());
+      outcome = exchange(node, PROBE, attempt);
+    }
+    if (outcome instanceof Answered) {
       report(new Alive(node), attempt);
     }
   }
@@ -261,6 +276,9 @@ final class HedgedCall {
         ClusterError error = ClusterError.of(reply);
         if (attempt.isUnproven()) {
           return new Doubted(node, error.getMessage());
+        }
+        if (error.kind() == ErrorResponse.Kind.SICK) {
+          return new Sick(node);
         }
         if (error.kind().status() == ErrorResponse.Kind.UNAVAILABLE.status()) {
           if (error.kind() == ErrorResponse.Kind.STALLED) {

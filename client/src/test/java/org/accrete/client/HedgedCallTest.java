@@ -130,6 +130,32 @@ class HedgedCallTest {
   }
 
   @Test
+  void movesCostlyWorkFromASickNode() {
+    FakeNodes nodes = new FakeNodes().with("sick", sick(() -> {}, SILENT)).with("good", _ -> SNAPSHOT);
+    assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
+  }
+
+  /** Five probes take longer than the timeout, however fast the machine. */
+  @Test
+  void waitsForASickNodeIfThereIsNoOther() {
+    CountDownLatch probes = new CountDownLatch(5);
+    FakeNodes nodes = new FakeNodes().with("sick", sick(probes::countDown, _ -> FakeNodes.after(probes, SNAPSHOT)));
+    HedgedCall call = new HedgedCall(nodes, new KnownNodes(List.of("sick")), ApiRequest.post("queries/1/snapshots").asCostly(), 0);
+    Duration limit = Duration.ofSeconds(6);
+    assertArrayEquals(SNAPSHOT.body(), call.run(limit, limit));
+  }
+
+  private static FakeNodes.Behaviour sick(Runnable onProbe, FakeNodes.Behaviour rest) {
+    return request -> {
+      if (!request.target().endsWith("/readiness")) {
+        return healthy(rest).answer(request);
+      }
+      onProbe.run();
+      return FakeNodes.refusal(ErrorResponse.Kind.SICK, "use another");
+    };
+  }
+
+  @Test
   void movesCostlyWorkFromASilentNode() {
     FakeNodes nodes = new FakeNodes().with("silent", SILENT).with("good", _ -> SNAPSHOT);
     assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());

@@ -274,9 +274,9 @@ public final class Node implements Network.Receiver {
     return outcome;
   }
 
-  /** Whether this node is sick, and others do its work. */
-  public boolean isRelieved() {
-    return dispatcher.manifest().sick().contains(self.id());
+  /** Whether this node is sick, even if the cluster cannot spare it. */
+  public boolean isSick() {
+    return dispatcher.isSick();
   }
 
   public Router router() {

@@ -53,6 +53,7 @@ final class StateDispatcher {
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
   private volatile boolean crowded;
+  private volatile boolean sick;
   private volatile boolean oneStageOnFewNodes;
   private volatile Optional<ClusterPolicy> policy = Optional.empty();
   private List<ReplicaSet> replicaSet = List.of();
@@ -84,6 +85,11 @@ final class StateDispatcher {
   /** Safe for any thread. */
   void onDeparture(Consumer<NodeId> listener) {
     departed = listener;
+  }
+
+  /** Safe for any thread. */
+  boolean isSick() {
+    return sick;
   }
 
   Epoch epoch() {
@@ -149,6 +155,7 @@ final class StateDispatcher {
           .map(Member::id)
           .forEach(departed);
       view = next;
+      sick = next.isLive(self.id()) && !next.isWell(self.id());
       ordersBuilder = new OrdersBuilder(next);
       List<Member> all =
           state.members().stream().sorted(Comparator.comparing(Member::host)).toList();

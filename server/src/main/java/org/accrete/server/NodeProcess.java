@@ -209,7 +209,7 @@ public final class NodeProcess implements AutoCloseable {
             obstacle,
             nodeRuntime.threads()::longestStep,
             nodeRuntime.node()::takeRollCall,
-            nodeRuntime.node()::isRelieved);
+            nodeRuntime.node()::isSick);
     api.complete(
         new HttpApi(
             nodeRuntime.node().service(),

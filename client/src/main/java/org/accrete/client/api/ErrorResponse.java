@@ -33,7 +33,10 @@ public record ErrorResponse(Kind kind, String message, List<Diagnostic> diagnost
     STALLED(503),
 
     /** As {@link #UNAVAILABLE}, about the cluster's status: too many coordinators are missing. */
-    NO_QUORUM(503);
+    NO_QUORUM(503),
+
+    /** As {@link #UNAVAILABLE}, about a node's readiness: it works, but too slowly. */
+    SICK(503);
 
     private final int status;
 

@@ -80,8 +80,8 @@ final class ClusterRoutes {
 
   private Object readiness() {
     await(service.admit());
-    if (localNode.relieved().getAsBoolean()) {
-      throw Refusal.unavailable("node " + localNode.self() + " is sick; use another");
+    if (localNode.sick().getAsBoolean()) {
+      return HttpReply.of(ErrorResponse.Kind.SICK, "node " + localNode.self() + " is sick; use another");
     }
     return RouteTable.DONE;
   }

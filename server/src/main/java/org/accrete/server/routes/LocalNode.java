@@ -18,7 +18,7 @@ import org.accrete.storage.local.BudgetedMemory;
  * @param url where this node answers
  * @param expectedNodes how many must have joined before the first table is made
  * @param obstacle why no leader can be elected or reached, if this node knows
- * @param relieved whether this node is sick, and others do its work
+ * @param sick whether the leader has found this node sick
  */
 public record LocalNode(
     NodeId self,
@@ -32,7 +32,7 @@ public record LocalNode(
     Supplier<Optional<String>> obstacle,
     Supplier<Duration> longestStep,
     Supplier<CompletableFuture<Attendance>> rollCall,
-    BooleanSupplier relieved) {
+    BooleanSupplier sick) {
   String withObstacle(String message) {
     return message + obstacle.get().map(why -> "; " + why).orElse("");
   }

@@ -1,5 +1,6 @@
 package org.accrete.verification.endtoend;
 
+import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -51,21 +52,33 @@ class MonitoringTest {
   }
 
   @Test
+  void aSickNodeThatCannotBeSparedIsNotReady() throws Exception {
+    JsonNode nodes = startWithDisksThatCanHang("--nodes 5");
+    String token = shell.json("token ada").get("token").asText();
+    List<JsonNode> sick = List.of(nodes.get(3), nodes.get(4));
+    for (JsonNode node : sick) {
+      Files.createFile(shell.path(node.get("pid") + ".hung-syncs"));
+    }
+    Process load = shell.start("generate graph --rows 300k --dataset first");
+    try {
+      shell.until("cluster status", now -> Collections.frequency(now.findValuesAsText("sick"), "disk") == 2);
+      for (JsonNode node : sick) {
+        String answer = readiness(node, token);
+        assertTrue(answer.contains("is sick") && answer.endsWith("503"), answer);
+      }
+      assertTrue(readiness(nodes.get(0), token).endsWith("200"));
+    } finally {
+      load.destroyForcibly();
+      shell.script("rm ./*.hung-syncs");
+    }
+  }
+
+  @Test
   void theAlertsFireInPrometheus() throws Exception {
     assumeTrue(
         shell.script("command -v prometheus; command -v gcc").exitCode() == 0,
         "install prometheus and gcc");
-    shell
-        .script(
-            "gcc -shared -fPIC -o sick.so %s -ldl"
-                .formatted(DEPLOY.resolve("../benchmarks/sick-disk.c")))
-        .expect(0);
-    JsonNode nodes =
-        shell
-            .with("LD_PRELOAD", shell.path("sick.so").toString())
-            .with("ACCRETE_SICK_DISKS", shell.path("").toString())
-            .json("cluster start --dir cluster --nodes 5 --copies 2" + SMALL)
-            .get("nodes");
+    JsonNode nodes = startWithDisksThatCanHang("--nodes 5 --copies 2");
     int port = shell.reservePort();
     Process prometheus = startPrometheus(nodes.findValuesAsText("id"), port);
     try {
@@ -141,6 +154,29 @@ class MonitoringTest {
     List<String> unit = Files.readAllLines(DEPLOY.resolve("accrete.service"));
     assertTrue(unit.containsAll(List.of("Restart=always", "StartLimitIntervalSec=0")));
     assertTrue(unit.stream().noneMatch(line -> line.startsWith("RestartPreventExitStatus")));
+  }
+
+  private JsonNode startWithDisksThatCanHang(String options) throws Exception {
+    assumeTrue(shell.script("command -v gcc").exitCode() == 0, "install gcc");
+    shell
+        .script(
+            "gcc -shared -fPIC -o sick.so %s -ldl"
+                .formatted(DEPLOY.resolve("../benchmarks/sick-disk.c")))
+        .expect(0);
+    return shell
+            .with("LD_PRELOAD", shell.path("sick.so").toString())
+            .with("ACCRETE_SICK_DISKS", shell.path("").toString())
+            .json("cluster start --dir cluster " + options + SMALL)
+            .get("nodes");
+  }
+
+  private String readiness(JsonNode node, String token) throws Exception {
+    return shell
+        .script(
+            "curl -sS --noproxy '*' -w ' %%{http_code}' -H 'Authorization: Bearer %s' http://%s/api/v1/readiness"
+                .formatted(token, node.get("id").asText()))
+        .expect(0)
+        .out();
   }
 
   private void assertRulesPass(String tests) throws Exception {
