@@ -173,7 +173,11 @@ class MonitoringTest {
   private String readiness(JsonNode node, String token) throws Exception {
     return shell
         .script(
-            "curl -sS --noproxy '*' -w ' %%{http_code}' -H 'Authorization: Bearer %s' http://%s/api/v1/readiness"
+            """
+            curl -sS --noproxy '*' -w ' %%{http_code}' -H 'Authorization: Bearer %s' \
+              --cacert cluster/credentials/cluster.pem --connect-to accrete:443:%s \
+              https://accrete/api/v1/readiness
+            """
                 .formatted(token, node.get("id").asText()))
         .expect(0)
         .out();
