@@ -31,7 +31,10 @@ SlurmdTimeout=0
 ReturnToService=0
 MinJobAge=3600
 NodeName=m[1-6] CPUs=1 RealMemory=1000
-PartitionName=all Nodes=m[1-6] Default=YES
+PreemptType=preempt/partition_prio
+PreemptMode=REQUEUE
+PartitionName=all Nodes=m[1-6] Default=YES GraceTime=20
+PartitionName=urgent Nodes=m[1-6] PriorityTier=2
 CONF
   printf 'SwitchName=%s\n' 's1 Nodes=m[1,4]' 's2 Nodes=m[2,5]' 's3 Nodes=m[3,6]' 'top Switches=s[1-3]' \
     >slurm/topology.conf

@@ -19,6 +19,7 @@ record Ending(Cause cause, int exitCode, String reason, long stopAtMillis) {
     /** The script has ended, or cannot be run. */
     SCRIPT,
     TIME_LIMIT,
+    PREEMPTION,
     /** Slurm has started the job again, under the same id. */
     SUCCESSOR
   }
@@ -29,6 +30,10 @@ record Ending(Cause cause, int exitCode, String reason, long stopAtMillis) {
 
   static Ending byTimeLimit() {
     return of(Cause.TIME_LIMIT, OUT_OF_TIME, "The job has stopped before its time limit.");
+  }
+
+  static Ending byPreemption() {
+    return of(Cause.PREEMPTION, OUT_OF_TIME, "Slurm has given the machines to another job.");
   }
 
   static Ending bySuccessor() {

@@ -1,5 +1,6 @@
 package org.accrete.cli.job;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -30,6 +31,7 @@ import org.accrete.server.security.OwnerOnly;
  */
 public final class JobLauncher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofSeconds(5);
 
   private final SlurmJob job;
   private final long startedNanos = System.nanoTime();
@@ -51,7 +53,7 @@ public final class JobLauncher {
   /** Returns the job's exit code. */
   public int run() throws IOException, InterruptedException {
     JobPlan plan = plan();
-    Ending ending;
+    Optional<Ending> recorded;
     try (FileChannel launcher = folder.launcherLock();
         FileChannel machines = folder.machinesLock()) {
       endPredecessor();
@@ -66,17 +68,35 @@ public final class JobLauncher {
       while (folder.ending(run).isEmpty() && machines.tryLock() == null) {
         Thread.sleep(POLL_INTERVAL); // Only srun has ended, and this process's end is the job's.
       }
-      ending =
-          folder
-              .ending(run)
-              .orElseThrow(
-                  () -> new CommandFailure(CommandFailure.FAILED, "every machine has stopped."));
+      recorded = folder.ending(run);
     }
+    boolean succeeded = recorded.filter(each -> each.exitCode() == 0).isPresent();
+    Ending ending =
+        !succeeded && awaitPreemption()
+            ? Ending.byPreemption()
+            : recorded.orElseThrow(() -> new CommandFailure(CommandFailure.FAILED, "every machine has stopped."));
     terminal.warn(ending.reason());
     if (ending.cause() == Ending.Cause.TIME_LIMIT && plan.requeue()) {
       job.requeue();
     }
     return ending.exitCode();
+  }
+
+  /**
+   * Slurm ends the script when a job's grace time begins, and requeues only a job that lasts until
+   * that is over. Says false at once if the job is not being pre-empted.
+   */
+  private boolean awaitPreemption() throws InterruptedException {
+    boolean preempted = false;
+    try {
+      while (job.isBeingPreempted()) {
+        preempted = true;
+        Thread.sleep(BETWEEN_QUESTIONS);
+      }
+    } catch (IOException _) {
+      // Slurm's controller is away, and its last answer stands.
+    }
+    return preempted;
   }
 
   /** The folder is about to be closed to other users, which must not happen to a project's. */
@@ -105,6 +125,10 @@ public final class JobLauncher {
     if (request.folder().isEmpty() && SlurmJob.thisMachine().isEmpty()) {
       throw CommandFailure.badInput("give --dir, or submit the job with sbatch.");
     }
+    if (request.requeue() && !job.canBeRequeued()) {
+      throw CommandFailure.badInput(
+          "Slurm would not queue this job again. Submit it with `sbatch --requeue`, or leave out --requeue.");
+    }
     return new JobPlan(
         job.id(),
         job.machines(),
@@ -113,6 +137,7 @@ public final class JobLauncher {
             .toString(),
         request.settings(),
         request.script(),
+        SlurmJob.srunDefaults(),
         request.margin().toMillis(),
         request.startTimeout().toMillis(),
         request.requeue(),

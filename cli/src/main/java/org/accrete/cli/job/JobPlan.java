@@ -1,5 +1,6 @@
 package org.accrete.cli.job;
 
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param job Slurm's id, which a requeued job keeps
  * @param dataRoot holds the nodes' folders
+ * @param srunDefaults variables that only the script gets
  * @param output the job's standard output, if that is a file
  * @param errors likewise its standard error
  */
@@ -22,6 +24,7 @@ record JobPlan(
     String dataRoot,
     LocalClusterConfig.Settings settings,
     List<String> script,
+    Map<String, String> srunDefaults,
     long marginMillis,
     long startTimeoutMillis,
     boolean requeue,

@@ -132,6 +132,7 @@ final class ScriptRunner implements Runnable {
             new ProcessBuilder(
                 plan.script().isEmpty() ? List.of("sleep", "infinity") : plan.script()));
     builder.environment().keySet().removeAll(List.of("ACCRETE_TOKEN", "ACCRETE_CERTIFICATE"));
+    builder.environment().putAll(plan.srunDefaults());
     builder.environment().putAll(folder.environment(plan));
     try (ProcessTree script = ProcessTree.start(builder)) {
       int code = script.root().waitFor();

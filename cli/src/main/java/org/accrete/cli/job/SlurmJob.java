@@ -1,5 +1,7 @@
 package org.accrete.cli.job;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -19,6 +21,12 @@ import org.accrete.cli.terminal.CommandFailure;
  */
 record SlurmJob(String id) {
   private static final Pattern TIME = Pattern.compile("(?:(?:(\\d+)-)?(\\d+):)?(\\d+):(\\d+)");
+
+  /** With these, srun would confine the nodes, cut them short, or change their output. */
+  private static final Pattern SRUN_DEFAULT =
+      Pattern.compile(
+          "SRUN_.*|SLURM_(EXACT|EXCLUSIVE|(CPUS|TRES)_PER_TASK|HINT|MEM_BIND|HOSTFILE|DISTRIBUTION"
+              + "|TIMELIMIT|SIGNAL|IMMEDIATE|BCAST|LABELIO|STD(OUT|ERR)MODE|WORKING_DIR|REMOTE_CWD)");
 
   static SlurmJob current() throws IOException, InterruptedException {
     if (variable("SLURM_JOB_ID").isEmpty()) {
@@ -47,6 +55,13 @@ record SlurmJob(String id) {
   /** Empty under {@code salloc}, whose command runs outside the job's machines. */
   static String thisMachine() {
     return variable("SLURMD_NODENAME");
+  }
+
+  /** The user's defaults for srun. They are meant for the script, and not for the nodes. */
+  static Map<String, String> srunDefaults() {
+    Map<String, String> defaults = new TreeMap<>(System.getenv());
+    defaults.keySet().removeIf(SRUN_DEFAULT.asMatchPredicate().negate());
+    return defaults;
   }
 
   /** Differs each time that the job is requeued. */
@@ -106,7 +121,18 @@ record SlurmJob(String id) {
                 "--input=none",
                 "--export=ALL"));
     srun.addAll(command);
-    new ProcessBuilder(srun).inheritIO().start().waitFor();
+    ProcessBuilder builder = new ProcessBuilder(srun).inheritIO();
+    builder.environment().keySet().removeAll(srunDefaults().keySet());
+    builder.start().waitFor();
+  }
+
+  /** Whether another job has claimed the machines, and Slurm has yet to take them. */
+  boolean isBeingPreempted() throws IOException, InterruptedException {
+    return !field("PreemptTime").matches("N/A|None|Unknown|") && field("State").equals("RUNNING");
+  }
+
+  boolean canBeRequeued() throws IOException, InterruptedException {
+    return !field("Requeue").equals("0") && !field("BatchFlag").equals("0");
   }
 
   void requeue() throws IOException, InterruptedException {
@@ -115,6 +141,10 @@ record SlurmJob(String id) {
 
   void cancel() throws IOException, InterruptedException {
     var _ = ask("scancel", id);
+  }
+
+  private String field(String name) throws IOException, InterruptedException {
+    return ask("squeue", "--noheader", "--jobs=" + id, "--Format=" + name);
   }
 
   private static long number(Matcher time, int group) {

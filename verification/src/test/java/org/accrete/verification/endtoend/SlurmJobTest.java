@@ -197,6 +197,35 @@ class SlurmJobTest {
     assertEquals(List.of("ran"), shell.sortedLines("count"));
   }
 
+  @Test
+  void aUsersDefaultsForSrunDoNotReachTheNodes() throws Exception {
+    shell.write("say.sh", "echo \"said $SLURM_LABELIO\"");
+    String job =
+        site.submit(
+            "--nodes 1 --export ALL,SRUN_CPUS_PER_TASK=2,SLURM_LABELIO=1,SLURM_STDOUTMODE=none",
+            "--dir box bash say.sh");
+    site.expect(job, 0);
+    assertTrue(site.output(job).lines().anyMatch("said 1"::equals), site.output(job));
+  }
+
+  @Test
+  void aJobThatCannotBeRequeuedSaysSoAtOnce() throws Exception {
+    site.expect(
+        site.submit("--nodes 1 --no-requeue", "--dir box --requeue true"),
+        CommandFailure.BAD_INPUT,
+        "sbatch --requeue");
+  }
+
+  @Test
+  void aPreemptedJobIsQueuedAgainAndKeepsItsWork() throws Exception {
+    String job = site.submit("--nodelist m1", "--dir box bash analysis.sh");
+    site.awaitOutput(job, "begun on m1");
+    site.expect(site.run("sbatch --parsable --partition urgent --nodelist m1 --wrap 'sleep 2'"), 0);
+    site.run("scontrol update JobId=%s StartTime=now".formatted(job));
+    site.expect(job, 0, "finished on m1");
+    assertWorkWasKept();
+  }
+
   private void assertWorkWasKept() throws IOException {
     assertEquals(Roads.FROM_1, shell.sortedLines("out/distance.csv"));
     assertEquals(status("before.json").get("cluster_id"), status("after.json").get("cluster_id"));
