@@ -86,35 +86,30 @@ public final class MachineHardware implements Hardware {
     return disk.activity();
   }
 
-  /**
-   * A busy node's own threads lower the share that the test's threads get, and raise the process's
-   * share. The geometric mean of the two hardly depends on how busy it is.
-   */
   @Override
   public CompletableFuture<Double> testProcessors(long nanos) {
     long startNanos = System.nanoTime();
     long processBefore = system.getProcessCpuTime();
-    CompletableFuture<Long> spun = CompletableFuture.completedFuture(0L);
+    CompletableFuture<Spin> spun = CompletableFuture.completedFuture(Spin.NONE);
     for (int i = 0; i < workers; i++) {
       spun =
           spun.thenCombine(
               CompletableFuture.supplyAsync(
                   () -> spinUntil(startNanos + nanos), task -> testThreads.newThread(task).start()),
-              Long::sum);
+              Spin::plus);
     }
     return spun.thenApply(ofTest -> {
       double offeredNanos = (double) workers * (System.nanoTime() - startNanos);
-      double ofProcess = Math.max(ofTest, system.getProcessCpuTime() - processBefore);
-      return clockRate() * Math.min(1, Math.sqrt(ofTest * ofProcess) / offeredNanos);
+      return clockRate() * ofTest.speed(system.getProcessCpuTime() - processBefore, offeredNanos);
     });
   }
 
-  /** Returns the processor time that this thread got. */
-  private long spinUntil(long endNanos) {
+  private Spin spinUntil(long endNanos) {
+    long startNanos = System.nanoTime();
     while (System.nanoTime() - endNanos < 0) {
       timeMultiplications();
     }
-    return threadClocks.getCurrentThreadCpuTime();
+    return Spin.ofThisThread(threadClocks.getCurrentThreadCpuTime(), System.nanoTime() - startNanos);
   }
 
   /** As a fraction of the best so far. An overheated processor gives all its time, but slowly. */

@@ -1,0 +1,12 @@
+# A node that was stopped for 9 ms in 10 was not called sick
+
+**Found by** [a run of the sick nodes' scenarios](../runs/sick-nodes-in-0.2.md#pauses-of-9-ms), in which queries took five times as long.
+
+**Cause.** The speed test counts the whole process's processor time, and stopping and continuing every thread takes much of that. We measured a node whose test ran for 4% of the time, while its process got 29%.
+That gave a speed of 0.11, against a busy peer's 0.43, and one result within a factor of four clears a node.
+
+**Fix.** The kernel says for how long the test's threads ran or waited to run. For the rest of the time they were stopped: about half on that node, and none on its peers. The process's share is reduced by that fraction.
+
+**Result.** Four nodes on two cores ran an endless query. The node was named after 14 s in both runs without the fix, and after 4 and 5 s with it, once for its disk. One verdict was at 25% of the others' speed, so the margin is still thin on starved cores.
+
+**Test.** `SpinTest` holds the measured shares. No test pauses a real process, since its outcome would depend on the machine's load.

@@ -1,0 +1,21 @@
+package org.accrete.server.process;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class SpinTest {
+  /** These percentages were measured on real nodes, one of which had pauses of 9 ms. */
+  @Test
+  void aNodeThatKeepsBeingStoppedIsFourTimesSlowerThanABusyPeer() {
+    double stopped = new Spin(4, 53).speed(29, 100);
+    double busy = new Spin(30, 0).speed(61, 100);
+    assertTrue(4 * stopped < busy, stopped + " against " + busy);
+  }
+
+  @Test
+  void aNodeThatIsNeverStoppedKeepsItsWholeShare() {
+    assertEquals(0.5, new Spin(10, 0).plus(new Spin(15, 0)).speed(100, 100));
+  }
+}
