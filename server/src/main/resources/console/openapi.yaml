@@ -657,7 +657,7 @@ components:
           schema:
             type: object
             properties:
-              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, gone, precondition_failed, precondition_required, failed, unavailable, stalled, no_quorum]}
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, gone, precondition_failed, precondition_required, failed, unavailable, stalled, no_quorum, sick]}
               message: *string
               diagnostics: *diagnostics
   schemas:

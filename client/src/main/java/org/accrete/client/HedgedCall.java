@@ -1,6 +1,5 @@
 package org.accrete.client;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.jspecify.annotations.Nullable;

@@ -131,7 +131,8 @@ class HedgedCallTest {
 
   @Test
   void movesCostlyWorkFromASickNode() {
-    FakeNodes nodes = new FakeNodes().with("sick", sick(() -> {}, SILENT)).with("good", _ -> SNAPSHOT);
+    FakeNodes nodes =
+        new FakeNodes().with("sick", sick(() -> {}, SILENT)).with("good", _ -> SNAPSHOT);
     assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
   }
 
@@ -139,8 +140,15 @@ class HedgedCallTest {
   @Test
   void waitsForASickNodeIfThereIsNoOther() {
     CountDownLatch probes = new CountDownLatch(5);
-    FakeNodes nodes = new FakeNodes().with("sick", sick(probes::countDown, _ -> FakeNodes.after(probes, SNAPSHOT)));
-    HedgedCall call = new HedgedCall(nodes, new KnownNodes(List.of("sick")), ApiRequest.post("queries/1/snapshots").asCostly(), 0);
+    FakeNodes nodes =
+        new FakeNodes()
+            .with("sick", sick(probes::countDown, _ -> FakeNodes.after(probes, SNAPSHOT)));
+    HedgedCall call =
+        new HedgedCall(
+            nodes,
+            new KnownNodes(List.of("sick")),
+            ApiRequest.post("queries/1/snapshots").asCostly(),
+            0);
     Duration limit = Duration.ofSeconds(6);
     assertArrayEquals(SNAPSHOT.body(), call.run(limit, limit));
   }

@@ -1,6 +1,5 @@
 package org.accrete.cli.job;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.cli.local.JvmCommand;
@@ -74,7 +74,8 @@ public final class JobLauncher {
     Ending ending =
         !succeeded && awaitPreemption()
             ? Ending.byPreemption()
-            : recorded.orElseThrow(() -> new CommandFailure(CommandFailure.FAILED, "every machine has stopped."));
+            : recorded.orElseThrow(
+                () -> new CommandFailure(CommandFailure.FAILED, "every machine has stopped."));
     terminal.warn(ending.reason());
     if (ending.cause() == Ending.Cause.TIME_LIMIT && plan.requeue()) {
       job.requeue();
@@ -127,7 +128,8 @@ public final class JobLauncher {
     }
     if (request.requeue() && !job.canBeRequeued()) {
       throw CommandFailure.badInput(
-          "Slurm would not queue this job again. Submit it with `sbatch --requeue`, or leave out --requeue.");
+          "Slurm would not queue this job again. Submit it with `sbatch --requeue`, or leave out"
+              + " --requeue.");
     }
     return new JobPlan(
         job.id(),

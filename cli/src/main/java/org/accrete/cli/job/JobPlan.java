@@ -1,8 +1,8 @@
 package org.accrete.cli.job;
 
-import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.control.placement.CoordinatorSpread;

@@ -92,7 +92,7 @@ public final class ErrorReporter {
     return switch (refusal.kind()) {
       case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
       case FAILED, CONFLICT, GONE, PRECONDITION_FAILED, PRECONDITION_REQUIRED -> FAILED;
-      case UNAVAILABLE, STALLED, NO_QUORUM -> UNAVAILABLE;
+      case UNAVAILABLE, STALLED, NO_QUORUM, SICK -> UNAVAILABLE;
     };
   }
 

@@ -1,15 +1,14 @@
 package org.accrete.control.health;
 
-import java.util.stream.Collectors;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.Sickness;
 import org.accrete.control.api.Sickness.Resource;
@@ -156,7 +155,8 @@ public final class FailSlowDetector {
 
   /**
    * Tests take something from queries, so only a few nodes have them in any few seconds. A
-   * suspect's claim grows with its slowdown and with its wait, so busy nodes cannot hide a sick one.
+   * suspect's claim grows with its slowdown and with its wait, so busy nodes cannot hide a sick
+   * one.
    */
   private void openForSuspects(Resource resource, long now) {
     ClusterView cluster = view.get();
@@ -287,13 +287,16 @@ public final class FailSlowDetector {
       } else if (passed) {
         clear(now);
         if (subject.resource() == Resource.LINK) {
-          complaint.ifPresentOrElse(each -> judgePair(member, each, now), () -> pairs.passed(member.id()));
+          complaint.ifPresentOrElse(
+              each -> judgePair(member, each, now), () -> pairs.passed(member.id()));
         }
       } else if (ofPeers.isEmpty() || !isConclusive(result, now)) {
         hasFailed = true;
       } else if (subject.resource() == Resource.LINK && confirmations < CONFIRMATIONS_OF_A_LINK) {
         if (confirmations++ == 0) {
-          complaint = Optional.of(new Complaint(partner, Speeds.describeLinkTo(partner, result, ofPeers.get())));
+          complaint =
+              Optional.of(
+                  new Complaint(partner, Speeds.describeLinkTo(partner, result, ofPeers.get())));
         }
       } else {
         listener.fellSick(

@@ -1,10 +1,10 @@
 package org.accrete.control.health;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.core.env.NodeId;
 
 /**

@@ -1,9 +1,9 @@
 package org.accrete.control.health;
 
-import org.accrete.core.env.NodeId;
 import java.util.Locale;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.message.HealthMessage.TestResult;
+import org.accrete.core.env.NodeId;
 
 /** What the rates of speed tests mean. */
 final class Speeds {

@@ -1,7 +1,6 @@
 package org.accrete.control.health;
 
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -38,7 +37,8 @@ final class StrainReports {
     // Starved processors make every disk seem as slow as they are.
     double least =
         resource == Resource.LINK
-            ? LEAST_EXCESS_OF_LINKS * ranked(slowdowns, Math.max(ENDS_OF_A_LINK, view.live().size() / 2))
+            ? LEAST_EXCESS_OF_LINKS
+                * ranked(slowdowns, Math.max(ENDS_OF_A_LINK, view.live().size() / 2))
             : LEAST_EXCESS
                 * Math.max(median(slowdowns, view), median(own(Resource.PROCESSOR, view), view));
     slowdowns.values().removeIf(slowdown -> slowdown < least);

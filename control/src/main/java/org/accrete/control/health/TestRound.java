@@ -1,12 +1,12 @@
 package org.accrete.control.health;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -121,9 +121,7 @@ final class TestRound {
    * answer has nothing to live up to.
    */
   Optional<Double> rateOfPeers() {
-    if (resource == Resource.LINK
-        && partners.size() > 1
-        && !results.containsKey(partner())) {
+    if (resource == Resource.LINK && partners.size() > 1 && !results.containsKey(partner())) {
       return Optional.of(0.0);
     }
     List<Double> rates = ratesOfPeers();

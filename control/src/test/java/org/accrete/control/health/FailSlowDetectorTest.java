@@ -1,7 +1,5 @@
 package org.accrete.control.health;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,6 +25,8 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailSlowDetectorTest implements FailSlowDetector.Listener {
   private static final NodeId SLOW = Members.id(4);
@@ -255,7 +255,9 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
       requests.forEach((node, asked) -> {
         for (TestRequest request : asked) {
           double rate = speeds.getOrDefault(node, 1.0) * Speeds.healthyRate(request.resource());
-          boolean carriesNothing = (node.equals(SLOW) && backlogged.contains(request.partner())) || slowPair.containsAll(List.of(node, request.partner()));
+          boolean carriesNothing =
+              (node.equals(SLOW) && backlogged.contains(request.partner()))
+                  || slowPair.containsAll(List.of(node, request.partner()));
           detector.handle(node, new TestResult(request.test(), carriesNothing ? 0 : rate, 0));
         }
       });

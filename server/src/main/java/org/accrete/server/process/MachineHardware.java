@@ -109,7 +109,8 @@ public final class MachineHardware implements Hardware {
     while (System.nanoTime() - endNanos < 0) {
       timeMultiplications();
     }
-    return Spin.ofThisThread(threadClocks.getCurrentThreadCpuTime(), System.nanoTime() - startNanos);
+    return Spin.ofThisThread(
+        threadClocks.getCurrentThreadCpuTime(), System.nanoTime() - startNanos);
   }
 
   /** As a fraction of the best so far. An overheated processor gives all its time, but slowly. */

@@ -25,7 +25,8 @@ record Spin(long ranNanos, long stoppedNanos) {
    * continued takes processor time too, so the process's share counts only as far as it could run.
    */
   double speed(long processNanos, double offeredNanos) {
-    double ofProcess = Math.max(ranNanos, processNanos * (1 - stoppedNanos / offeredNanos));
+    double ofProcess =
+        Math.max((double) ranNanos, processNanos * (1 - stoppedNanos / offeredNanos));
     return Math.min(1, Math.sqrt(ranNanos * ofProcess) / offeredNanos);
   }
 

@@ -81,7 +81,8 @@ final class ClusterRoutes {
   private Object readiness() {
     await(service.admit());
     if (localNode.sick().getAsBoolean()) {
-      return HttpReply.of(ErrorResponse.Kind.SICK, "node " + localNode.self() + " is sick; use another");
+      return HttpReply.of(
+          ErrorResponse.Kind.SICK, "node " + localNode.self() + " is sick; use another");
     }
     return RouteTable.DONE;
   }

@@ -1,6 +1,5 @@
 package org.accrete.server.consensus;
 
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -298,15 +298,18 @@ final class TestCoordinators implements AutoCloseable {
           () -> {
             RaftConsensus leader = consensus(leader());
             OptionalLong term = leader.leadingTerm();
-            boolean committed = CompletableFuture.allOf(
-                    batch.stream()
-                        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
-                        .toArray(CompletableFuture[]::new))
-                .orTimeout(PATIENCE.toSeconds() / 3, TimeUnit.SECONDS)
-                .handle((_, failure) -> failure == null)
-                .join();
+            boolean committed =
+                CompletableFuture.allOf(
+                        batch.stream()
+                            .map(entry -> leader.propose(entry.getBytes(UTF_8)))
+                            .toArray(CompletableFuture[]::new))
+                    .orTimeout(PATIENCE.toSeconds() / 3, TimeUnit.SECONDS)
+                    .handle((_, failure) -> failure == null)
+                    .join();
             if (!committed && term.isPresent()) {
-              await("the end of the term that failed a batch", () -> !leader.leadingTerm().equals(term));
+              await(
+                  "the end of the term that failed a batch",
+                  () -> !leader.leadingTerm().equals(term));
             }
             return committed;
           });

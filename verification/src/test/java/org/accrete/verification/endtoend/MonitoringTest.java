@@ -1,6 +1,5 @@
 package org.accrete.verification.endtoend;
 
-import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -61,7 +61,9 @@ class MonitoringTest {
     }
     Process load = shell.start("generate graph --rows 300k --dataset first");
     try {
-      shell.until("cluster status", now -> Collections.frequency(now.findValuesAsText("sick"), "disk") == 2);
+      shell.until(
+          "cluster status",
+          now -> Collections.frequency(now.findValuesAsText("sick"), "disk") == 2);
       for (JsonNode node : sick) {
         String answer = readiness(node, token);
         assertTrue(answer.contains("is sick") && answer.endsWith("503"), answer);
@@ -164,10 +166,10 @@ class MonitoringTest {
                 .formatted(DEPLOY.resolve("../benchmarks/sick-disk.c")))
         .expect(0);
     return shell
-            .with("LD_PRELOAD", shell.path("sick.so").toString())
-            .with("ACCRETE_SICK_DISKS", shell.path("").toString())
-            .json("cluster start --dir cluster " + options + SMALL)
-            .get("nodes");
+        .with("LD_PRELOAD", shell.path("sick.so").toString())
+        .with("ACCRETE_SICK_DISKS", shell.path("").toString())
+        .json("cluster start --dir cluster " + options + SMALL)
+        .get("nodes");
   }
 
   private String readiness(JsonNode node, String token) throws Exception {

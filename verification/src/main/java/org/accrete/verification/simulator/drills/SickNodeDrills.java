@@ -88,13 +88,28 @@ final class SickNodeDrills {
         cluster
             .network()
             .throttle(
-                frame -> !frame.traffic().urgent() && !frame.from().equals(frame.to()) && two.containsAll(List.of(frame.from(), frame.to())),
+                frame ->
+                    !frame.traffic().urgent()
+                        && !frame.from().equals(frame.to())
+                        && two.containsAll(List.of(frame.from(), frame.to())),
                 200);
-    await(cluster, "one end has no work", 40, () -> !two.stream().allMatch(node -> owns(cluster, node)));
+    await(
+        cluster,
+        "one end has no work",
+        40,
+        () -> !two.stream().allMatch(node -> owns(cluster, node)));
     cluster.finish(query);
-    await(cluster, "it alone is still named", 0, () -> sick(cluster).size() == 1 && two.containsAll(sick(cluster).keySet()));
+    await(
+        cluster,
+        "it alone is still named",
+        0,
+        () -> sick(cluster).size() == 1 && two.containsAll(sick(cluster).keySet()));
     mend.run();
-    await(cluster, "both have work again", 60, () -> sick(cluster).isEmpty() && two.stream().allMatch(node -> owns(cluster, node)));
+    await(
+        cluster,
+        "both have work again",
+        60,
+        () -> sick(cluster).isEmpty() && two.stream().allMatch(node -> owns(cluster, node)));
   }
 
   private static void sickLeader(DrillCluster cluster) {
