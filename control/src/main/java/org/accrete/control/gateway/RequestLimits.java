@@ -19,9 +19,6 @@ final class RequestLimits {
    */
   private static final int MOST_OTHER_BYTES = 64 << 10;
 
-  /** A tag and a length. */
-  private static final int RELATION_FRAMING_BYTES = 4;
-
   private RequestLimits() {}
 
   static void check(LeaderRequest request, int encodedBytes) {
@@ -66,15 +63,13 @@ final class RequestLimits {
 
   /**
    * A restore brings all of a data set's relations at once, however many loads first brought them.
+   * The leader limits those, and all that describes them.
    */
   private static long check(LoadRequest load) {
-    return checkId(load.requestId())
-        + load.tags().stream().mapToLong(tag -> Codec.encode(RestoredTag.class, tag).length).sum()
-        + load.simulation().map(run -> Codec.encode(SimulationLoad.class, run).length).orElse(0)
-        + load.relations().stream()
-            .mapToLong(schema ->
-                Codec.encode(RelationSchema.class, schema).length + RELATION_FRAMING_BYTES)
-            .sum();
+    var _ = checkId(load.requestId());
+    return Codec.encode(LoadRequest.class, load).length
+        - load.dataset().length()
+        - load.clusterBy().stream().mapToLong(column -> column.length() + 1L).sum();
   }
 
   private static int checkId(String requestId) {
