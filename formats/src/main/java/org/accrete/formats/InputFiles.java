@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileDirective;
@@ -24,25 +25,6 @@ public final class InputFiles {
   /** Not {@code .csv}: that is what results are called, and one could be taken for an input. */
   private static final List<String> USUAL_ENDINGS =
       List.of(".facts", ".facts.gz", ".parquet", ".hdf5", ".h5");
-
-  private static final List<String> OPTIONS =
-      List.of(
-          "IO",
-          "filename",
-          "format",
-          "columns",
-          "delimiter",
-          "headers",
-          "comment",
-          "rfc4180",
-          "group",
-          "nan",
-          DefaultColumn.OPTION,
-          DefaultColumn.UNREAD,
-          "unsigned",
-          "compress",
-          "dataset",
-          "relation");
 
   private InputFiles() {}
 
@@ -159,11 +141,11 @@ public final class InputFiles {
    */
   public static List<Path> files(Path folder, RelationSchema schema, Map<String, String> options) {
     for (String option : options.keySet()) {
-      if (!OPTIONS.contains(option)) {
+      if (!IoDirective.FILE_INPUT_OPTIONS.contains(option)) {
         throw new FileDirective(schema, options)
             .error(
                 "an input has no option " + FileErrors.excerpt(option),
-                "Choose from " + OPTIONS + ".");
+                "Choose from " + IoDirective.FILE_INPUT_OPTIONS + ".");
       }
     }
     String pattern = options.get("filename");

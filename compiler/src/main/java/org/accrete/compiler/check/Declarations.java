@@ -19,6 +19,7 @@ import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
+import org.accrete.core.rows.IoDirective;
 
 /** The declared relations, with their columns' types and their inputs and outputs. */
 final class Declarations {
@@ -41,6 +42,9 @@ final class Declarations {
     for (Statement statement : statements) {
       if (statement instanceof Statement.IoStatement io) {
         errors.collect(() -> ioStatementsOf(declaration(io.relation()).name()).add(io));
+        io.options().stream()
+            .filter(option -> option.key().text().equals(IoDirective.SNAPSHOTS_OF))
+            .forEach(option -> errors.collect(() -> declaration(option.value())));
       } else if (statement instanceof Statement.Only(Token name)) {
         only.add(name.text());
       }

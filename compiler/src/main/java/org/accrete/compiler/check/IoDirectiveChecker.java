@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
@@ -25,6 +26,11 @@ final class IoDirectiveChecker {
           "rfc4180",
           "compress",
           Orderings.OPTION);
+
+  /** Checked here, since no reader sees the options of an input whose rows are stored. */
+  private static final List<String> INPUT_OPTIONS =
+      Stream.concat(IoDirective.FILE_INPUT_OPTIONS.stream(), Stream.of(IoDirective.SNAPSHOTS_OF))
+          .toList();
 
   private IoDirectiveChecker() {}
 
@@ -57,6 +63,10 @@ final class IoDirectiveChecker {
             "`relation` needs a `dataset` beside it",
             "name the data set: `.input %s(dataset=\"...\", relation=\"...\")`"
                 .formatted(name.text()));
+      } else if (has(input, "dataset") && has(input, "columns") && !has(input, "filename")) {
+        throw name.error(
+            "`columns` chooses among a file's columns, and this input names a data set",
+            "declare the stored columns in their order, and rearrange them with a rule");
       } else if (!has(input, "dataset") && redirecting.contains(Scope.of(input))) {
         throw name.error(
             "another `.input` of %s names a data set, so this one would not be read"
@@ -83,12 +93,14 @@ final class IoDirectiveChecker {
     for (Statement.IoOption option : statement.options()) {
       Token key = option.key();
       Token value = option.value();
-      if (statement.direction() == Statement.Direction.OUTPUT
-          && !OUTPUT_OPTIONS.contains(key.text())) {
+      boolean isInput = statement.direction() == Statement.Direction.INPUT;
+      List<String> known = isInput ? INPUT_OPTIONS : OUTPUT_OPTIONS;
+      if (!known.contains(key.text())) {
         throw key.span()
             .error(
-                "an output has no option " + key.span().quoted(),
-                "choose from " + String.join(", ", OUTPUT_OPTIONS));
+                "an %s has no option %s"
+                    .formatted(isInput ? "input" : "output", key.span().quoted()),
+                "choose from " + String.join(", ", known));
       }
       check(statement.direction(), key.text(), value);
       if (parameters.put(key.text(), value.text()) != null) {

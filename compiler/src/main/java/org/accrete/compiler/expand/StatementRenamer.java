@@ -7,6 +7,7 @@ import org.accrete.compiler.syntax.ClauseRewriter;
 import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
+import org.accrete.core.rows.IoDirective;
 
 /** Gives some relations and types other names, wherever a statement mentions them. */
 final class StatementRenamer extends ClauseRewriter {
@@ -32,7 +33,10 @@ final class StatementRenamer extends ClauseRewriter {
               each.columns().stream().map(this::column).toList(),
               each.overridable());
       case Statement.IoStatement io ->
-          new Statement.IoStatement(io.direction(), relation(io.relation()), io.options());
+          new Statement.IoStatement(
+              io.direction(),
+              relation(io.relation()),
+              io.options().stream().map(this::option).toList());
       case Statement.Only only -> new Statement.Only(relation(only.relation()));
       case Statement.Instance instance ->
           new Statement.Instance(instance.name(), apply(instance.type()));
@@ -66,6 +70,12 @@ final class StatementRenamer extends ClauseRewriter {
         nested.bases().stream().map(inside::apply).toList(),
         nested.overrides(),
         nested.body().stream().map(inside::apply).toList());
+  }
+
+  private Statement.IoOption option(Statement.IoOption option) {
+    return option.key().text().equals(IoDirective.SNAPSHOTS_OF)
+        ? new Statement.IoOption(option.key(), relation(option.value()))
+        : option;
   }
 
   private Token relation(Token name) {

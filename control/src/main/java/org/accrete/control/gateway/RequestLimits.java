@@ -5,10 +5,7 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.RestoredTag;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.core.rows.RelationSchema;
-import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.wire.Codec;
 
 /** Refuses oversized requests where they enter, so that they never reach a coordinator. */

@@ -11,6 +11,28 @@ import java.util.Optional;
  * @param parameters every parameter as written, in order, such as {@code IO} and {@code rfc4180}
  */
 public record IoDirective(String filename, Map<String, String> parameters) {
+  public static final String SNAPSHOTS_OF = "snapshots_of";
+
+  /** The options of an input that can be read from a file. */
+  public static final List<String> FILE_INPUT_OPTIONS =
+      List.of(
+          "IO",
+          "filename",
+          "format",
+          "columns",
+          "delimiter",
+          "headers",
+          "comment",
+          "rfc4180",
+          "group",
+          "nan",
+          "default",
+          "default_always",
+          "unsigned",
+          "compress",
+          "dataset",
+          "relation");
+
   /** Whether the rows come from a stored relation, and never from a file. */
   public boolean namesDataset() {
     return parameters.containsKey("dataset");
@@ -18,7 +40,7 @@ public record IoDirective(String filename, Map<String, String> parameters) {
 
   /** The input whose simulation's snapshots are the rows, which then never come from a file. */
   public Optional<String> snapshotsOf() {
-    return Optional.ofNullable(parameters.get("snapshots_of"));
+    return Optional.ofNullable(parameters.get(SNAPSHOTS_OF));
   }
 
   /** Whether an output's rows must be kept in the order in which its pages number them. */
