@@ -12,6 +12,7 @@ public enum ContentionScenario {
   CROWD,
   WIDE_ROWS,
   REFRESH,
+  CRASHES,
   SICK,
   NO_FAULT;
 
@@ -23,6 +24,7 @@ public enum ContentionScenario {
       case GALAXIES -> new GalaxyScenario(context).run();
       case CROWD -> new ConcurrentAnalystsScenario(context).run();
       case REFRESH -> new RefreshScenario(context).run();
+      case CRASHES -> new CrashScenario(context).run();
       case SICK -> new SickNodeScenario(context).run();
       case NO_FAULT -> new FaultFreeScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();

@@ -1,0 +1,165 @@
+package org.accrete.benchmarks.contention;
+
+import java.util.Objects;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.client.api.ClusterStatus.Member;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.core.query.QueryState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one crash costs each kind of {@link LongStage}, by the client's clock and by the query's own
+ * report. The input grows until the stage lasts over three minutes.
+ */
+record CrashScenario(ScenarioContext context) {
+  private static final double LEAST_SECONDS = 180;
+  private static final double AIMED_SECONDS = 215;
+  private static final List<Double> CRASHES_AT = List.of(0.9, 0.5, 0.12);
+  private static final Duration TIME_AWAY = Duration.ofSeconds(5);
+
+  /** One run, and when its longest stage ran. A load counts as one stage, and reports no loss. */
+  private record Run(
+      double seconds,
+      String stage,
+      double stageAtSeconds,
+      double stageSeconds,
+      double reportedSeconds,
+      Map<String, String> answer) {}
+
+  void run() throws InterruptedException {
+    for (LongStage kind : LongStage.values()) {
+      if (context.includes(kind.toString())) {
+        compare(kind);
+      }
+    }
+  }
+
+  private void compare(LongStage kind) throws InterruptedException {
+    long rows = context.rows();
+    Run calm = undisturbed(kind, rows);
+    while (calm.stageSeconds < LEAST_SECONDS) {
+      rows = (long) ((double) rows * AIMED_SECONDS / calm.stageSeconds);
+      calm = undisturbed(kind, rows);
+    }
+    for (double fraction : CRASHES_AT) {
+      boolean ofLeader = fraction == 0.5;
+      double atSeconds = calm.stageAtSeconds + fraction * calm.stageSeconds;
+      Run hit = time(kind, rows, () -> crash(ofLeader, atSeconds));
+      if (!hit.answer.equals(calm.answer)) {
+        throw new CommandFailure(
+            CommandFailure.FAILED, "got " + hit.answer + " for " + calm.answer);
+      }
+      context.note(
+          kind + (ofLeader ? ", leader killed" : ", worker killed"),
+          "%.0f s into the stage: %.1f s, %.1f s more (%.1f in the stage), %.1f s reported",
+          atSeconds - hit.stageAtSeconds,
+          hit.seconds,
+          hit.seconds - calm.seconds,
+          hit.stageSeconds - calm.stageSeconds,
+          hit.reportedSeconds);
+    }
+  }
+
+  private Run undisturbed(LongStage kind, long rows) throws InterruptedException {
+    Run run = time(kind, rows, () -> false);
+    context.note(
+        kind + ", no fault",
+        "%,d rows: %.1f s, of which %.1f in %s",
+        rows,
+        run.seconds,
+        run.stageSeconds,
+        run.stage);
+    return run;
+  }
+
+  private boolean crash(boolean ofLeader, double atSeconds)
+      throws IOException, InterruptedException {
+    Thread.sleep(Duration.ofMillis((long) (1000 * atSeconds)));
+    Member victim =
+        context.client().cluster().nodes().stream()
+            .filter(node -> node.leader() == ofLeader)
+            .findFirst()
+            .orElseThrow();
+    context.testbed().lose(victim);
+    Thread.sleep(TIME_AWAY);
+    context.testbed().restore(victim);
+    return true;
+  }
+
+  /** The fault's clock starts with the work, which has a data set of its own. */
+  private Run time(LongStage kind, long rows, Callable<Boolean> fault) throws InterruptedException {
+    String dataset = prepare(kind, rows);
+    context.testbed().awaitHealth();
+    AtomicReference<Run> run = new AtomicReference<>();
+    ScenarioContext.together(
+        List.of(fault, () -> run.compareAndSet(null, work(kind, dataset, rows))));
+    context.client().drop(dataset);
+    return Objects.requireNonNull(run.get());
+  }
+
+  private String prepare(LongStage kind, long rows) throws InterruptedException {
+    if (kind == LongStage.LOAD) {
+      return ScenarioContext.freshName();
+    } else if (kind != LongStage.REFRESH) {
+      return context.load(LongStage.edges(0, rows));
+    }
+    long before = rows / 100;
+    String dataset = context.load(LongStage.edges(0, before));
+    query(kind, dataset, dataset);
+    context.client().load(dataset, true, (_, _) -> {}).upload(List.of(LongStage.edges(before, rows)));
+    return dataset;
+  }
+
+  private Run work(LongStage kind, String dataset, long rows) {
+    long startNanos = System.nanoTime();
+    if (kind == LongStage.LOAD) {
+      DatasetInfo loaded =
+          context.client().load(dataset, false, (_, _) -> {}).upload(List.of(LongStage.edges(0, rows)));
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      String stored = Long.toString(loaded.relations().getFirst().loadedRows());
+      return new Run(seconds, "the load", 0, seconds, Double.NaN, Map.of("edge", stored));
+    }
+    QueryStatus status =
+        kind == LongStage.REFRESH
+            ? context.client().refresh(dataset, _ -> {}).queries().getFirst()
+            : query(kind, dataset, null);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    if (status.state() != QueryState.COMPLETE) {
+      throw new CommandFailure(CommandFailure.FAILED, String.valueOf(status.reason()));
+    }
+    context.client().forget(status.id());
+    QueryStatus.Stage longest =
+        status.stages().stream()
+            .max(Comparator.comparingDouble(QueryStatus.Stage::seconds))
+            .orElseThrow();
+    Map<String, String> answer = new TreeMap<>();
+    status.outputs().forEach((name, output) -> answer.put(name, output.digest()));
+    return new Run(
+        seconds,
+        longest.title(),
+        longest.atSeconds(),
+        longest.seconds(),
+        status.recoveries().stream().mapToDouble(QueryStatus.Recovery::lostSeconds).sum(),
+        answer);
+  }
+
+  private QueryStatus query(LongStage kind, String dataset, @Nullable String saveAs) {
+    ProgramText program = new ProgramText(kind + ".dl", kind.program);
+    var submission =
+        new QuerySubmission(
+            UUID.randomUUID().toString(), program, dataset, null, null, saveAs, null, null);
+    return context.client().await(context.client().submit(submission).id(), _ -> {});
+  }
+}
