@@ -127,7 +127,7 @@ public final class Engine implements Network.Receiver {
             network,
             memory,
             new MemoryAdmission(memory.pager()),
-            new SealQueue(memory.pager()::capacityBytes),
+            new SealQueue(memory.pager()::capacityBytes, workerCount),
             parts,
             checkpoints,
             meter);
@@ -253,7 +253,7 @@ public final class Engine implements Network.Receiver {
       return;
     }
     StageAssignment assignment = assignments.get(message.stream().stage());
-    int worker = assignment == null ? -1 : assignment.workerOf(message.stream().partition());
+    int worker = assignment == null ? -1 : assignment.workerOf(message.stream().subject());
     if (worker >= 0) {
       workers.get(worker).offer(from, message);
       workerWakers.get(worker).run();

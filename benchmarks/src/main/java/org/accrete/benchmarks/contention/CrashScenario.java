@@ -1,11 +1,11 @@
 package org.accrete.benchmarks.contention;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -118,7 +118,10 @@ record CrashScenario(ScenarioContext context) {
     long before = rows / 100;
     String dataset = context.load(LongStage.edges(0, before));
     query(kind, dataset, dataset);
-    context.client().load(dataset, true, (_, _) -> {}).upload(List.of(LongStage.edges(before, rows)));
+    context
+        .client()
+        .load(dataset, true, (_, _) -> {})
+        .upload(List.of(LongStage.edges(before, rows)));
     return dataset;
   }
 
@@ -126,7 +129,10 @@ record CrashScenario(ScenarioContext context) {
     long startNanos = System.nanoTime();
     if (kind == LongStage.LOAD) {
       DatasetInfo loaded =
-          context.client().load(dataset, false, (_, _) -> {}).upload(List.of(LongStage.edges(0, rows)));
+          context
+              .client()
+              .load(dataset, false, (_, _) -> {})
+              .upload(List.of(LongStage.edges(0, rows)));
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       String stored = Long.toString(loaded.relations().getFirst().loadedRows());
       return new Run(seconds, "the load", 0, seconds, Double.NaN, Map.of("edge", stored));

@@ -8,7 +8,9 @@ public interface Scheduler {
    */
   Runnable start(String name, Agent agent);
 
-  /** Runs a long computation off the agents' threads, with as many at once as there are workers. */
+  /**
+   * Runs a long computation off the agents' threads, with one more at once than there are workers.
+   */
   void compute(Runnable task);
 
   /** Runs a task that waits for a disk, off the agents' threads. */

@@ -13,7 +13,27 @@ public interface CheckpointStorage {
   /**
    * A series of chunks that describes one partition of one stage. Later streams have higher ids.
    */
-  record Stream(long stage, int partition, long id) {}
+  record Stream(long stage, int partition, long id) {
+    /** Above the number of any partition. */
+    private static final int FIRST_SEAL_LOG = 100_000_000;
+
+    private static final int STREAMS_PER_EPOCH_BITS = 24;
+
+    /** What stands for a partition in the streams that describe its seal, and not its stores. */
+    public static int sealLogOf(int partition) {
+      return FIRST_SEAL_LOG + partition;
+    }
+
+    /** The partition whose owner writes the stream, of either kind. */
+    public int subject() {
+      return partition % FIRST_SEAL_LOG;
+    }
+
+    /** Its id is above those of earlier owners' streams, which were begun in earlier epochs. */
+    public Stream successorIn(long epoch) {
+      return new Stream(stage, partition, Math.max(id + 1, epoch << STREAMS_PER_EPOCH_BITS));
+    }
+  }
 
   void append(Stream stream, byte[] chunk) throws IOException;
 

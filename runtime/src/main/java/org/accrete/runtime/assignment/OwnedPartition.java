@@ -20,11 +20,11 @@ import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.memory.WorkingSet;
-import org.accrete.runtime.output.PartBuilder;
 import org.accrete.runtime.output.PartPublisher;
 import org.accrete.runtime.output.PartitionSealer;
 import org.accrete.runtime.output.PartitionWriter;
 import org.accrete.runtime.output.SealJob;
+import org.accrete.runtime.output.SealProgress;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.partition.PartitionState;
 import org.accrete.runtime.port.Rewind;
@@ -33,6 +33,7 @@ import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.CheckpointRestorer;
 import org.accrete.runtime.recovery.CheckpointSender;
 import org.accrete.runtime.recovery.SavedHistory;
+import org.accrete.runtime.recovery.SealLog;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   public final Partition partition;
   public final CheckpointSender checkpointSender;
+  public final SealProgress sealProgress;
   public final SavedHistory savedHistory = new SavedHistory();
   public final WorkingSet workingSet;
 
@@ -78,6 +80,7 @@ public final class OwnedPartition implements AutoCloseable {
     this.assignment = assignment;
     partition = empty.partition();
     writer = empty.writer();
+    sealProgress = writer.progress();
     long stage = assignment.order.id();
     sealer = new PartitionSealer(partition, assignment.order, writer);
     checkpointSender =
@@ -86,10 +89,13 @@ public final class OwnedPartition implements AutoCloseable {
             partition,
             context.limits().checkpointChunkBytes(),
             context.scheduler().nanos(),
-            this::post,
+            poster(context),
             context.parts()::copyTo);
     takenOver = restorer != null;
-    if (!takenOver) {
+    if (takenOver) {
+      sealProgress.inherit(
+          SealLog.read(context.checkpoints(), stage, partition.number()), context.parts());
+    } else {
       partition.moveTo(PartitionState.RUNNING);
       disableCheckpointsIfRecomputed();
     }
@@ -167,13 +173,22 @@ public final class OwnedPartition implements AutoCloseable {
         number,
         context.limits(),
         new RunContext(memory, assignment.symbols, limits),
-        new PartBuilder(new RunContext(assignment.memory, assignment.symbols, limits)),
+        new RunContext(assignment.memory, assignment.symbols, limits),
         new PartPublisher(
             context.parts(),
             context.scheduler()::compute,
             context.sealQueue(),
             context.limits().fewRows(),
-            assignment.order.lostParts()));
+            assignment.order.lostParts()),
+        new SealProgress(
+            new SealLog(
+                assignment.order.id(),
+                number,
+                context.parts(),
+                poster(context),
+                context.scheduler().nanos()),
+            assignment.order.plan().hasUniqueFixpoint(),
+            context.scheduler()::nanos));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
@@ -226,6 +241,7 @@ public final class OwnedPartition implements AutoCloseable {
     }
     assignment = latest;
     Replicas replicas = latest.orders.placement().get(partition.number());
+    sealProgress.log().setBackups(latest.epoch(), replicas.backups());
     checkpointSender.setFurtherBackupsAwaited(replicas.movesSoon());
     checkpointSender.setBackups(
         latest.epoch(),
@@ -263,6 +279,7 @@ public final class OwnedPartition implements AutoCloseable {
   public void seal(boolean inTurn) {
     if (partition.state() == PartitionState.RUNNING) {
       partition.moveTo(PartitionState.AT_FIXPOINT);
+      sealProgress.reachedFixpoint();
       postponeCheckpoints(SEALING_GRACE);
       if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE
           && (assignment.order.rewinds().size() == 1
@@ -270,6 +287,9 @@ public final class OwnedPartition implements AutoCloseable {
         // Sealing is the quicker way to get the same rows onto a second disk.
         checkpointSender.skipFullCheckpoints();
       }
+    } else if (sealProgress.isLong() && checkpointSender.isUnprotected()) {
+      // Sealing was not the quicker way after all, and a crash would cost the whole stage.
+      checkpointSender.allowFullCheckpoints();
     }
     if (!inTurn) {
       beginSealing();
@@ -292,7 +312,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   /** Does nothing unless it {@link #awaitsSealing}. */
   public void beginSealing() {
-    if (awaitsSealing()) {
+    if (awaitsSealing() && sealProgress.isReady()) {
       sealer.begin();
     }
   }
@@ -339,9 +359,14 @@ public final class OwnedPartition implements AutoCloseable {
         context.scheduler().nanos(), generations * context.limits().generationNanos());
   }
 
-  private void post(NodeId backup, CheckpointMessage message) {
-    byte[] frame = Codec.encode(CheckpointMessage.class, message);
-    context.network().send(backup, Network.Traffic.CHECKPOINTS, frame);
+  private static BiConsumer<NodeId, CheckpointMessage> poster(WorkerContext context) {
+    return (backup, message) ->
+        context
+            .network()
+            .send(
+                backup,
+                Network.Traffic.CHECKPOINTS,
+                Codec.encode(CheckpointMessage.class, message));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.accrete.runtime.output;
 
+import java.util.function.Predicate;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
@@ -21,6 +22,8 @@ final class GroupAggregator implements RowList.Sink {
   private final long[] key;
 
   private boolean begun;
+  private Predicate<long[]> skips = _ -> false;
+  private boolean isSkipped;
 
   /** The slices that have counted for the group's {@link #limb}. */
   private final Slice.Cover cover = new Slice.Cover();
@@ -37,24 +40,32 @@ final class GroupAggregator implements RowList.Sink {
     sum = new ExactSum(reduction.type(), reduction.function());
   }
 
+  /** As each group begins, it asks whether the group of this key is to be left out. */
+  void skipGroups(Predicate<long[]> byKey) {
+    skips = byKey;
+  }
+
   @Override
   public void add(long[][] columns, int count) {
     for (int start = 0, end; start < count; start = end) {
       end = begun ? endOfGroup(columns, start, count) : start;
-      if (end > start) {
-        accumulate(columns, start, end);
-      } else {
+      if (end == start) {
         finish();
         begin(columns, start);
+      } else if (!isSkipped) {
+        accumulate(columns, start, end);
       }
     }
   }
 
   /** Ends the last group. */
   void finish() {
-    if (begun && reduction.phase() == Reduction.Phase.PARTIAL) {
+    if (!begun || isSkipped) {
+      return;
+    }
+    if (reduction.phase() == Reduction.Phase.PARTIAL) {
       putPartial();
-    } else if (begun && (reduction.function() != Reduction.Function.STDDEV || sum.count() > 1)) {
+    } else if (reduction.function() != Reduction.Function.STDDEV || sum.count() > 1) {
       putResult();
     }
   }
@@ -63,8 +74,11 @@ final class GroupAggregator implements RowList.Sink {
     for (int column = 0; column < key.length; column++) {
       key[column] = columns[column][row];
     }
-    sum.clear();
-    cover.clear();
+    isSkipped = skips.test(key);
+    if (!isSkipped) {
+      sum.clear();
+      cover.clear();
+    }
     begun = true;
   }
 

@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Window;
@@ -31,7 +30,12 @@ import org.accrete.runtime.state.StoreState;
 import org.accrete.runtime.state.StoredRun;
 
 /** Turns one partition's facts into a table file. It keeps no state, so any thread may use it. */
-public record PartBuilder(RunContext context) {
+record PartBuilder(RunContext context, Optional<PiecewiseReduction.Pieces> pieces) {
+  /** For work that is too short to be saved. */
+  PartBuilder(RunContext context) {
+    this(context, Optional.empty());
+  }
+
   /**
    * The facts must not change meanwhile. An answer is never rebuilt, so its rows may be in any
    * order.
@@ -162,18 +166,9 @@ public record PartBuilder(RunContext context) {
       return write(rows, writer);
     }
     try (writer;
-        Rows reduced = new Rows(context.memory(), store.sealedTypes().size())) {
-      GroupAggregator aggregator =
-          new GroupAggregator(seal.reduction().get(), rows.width(), partition, reduced);
-      rows.drainTo((columns, count) -> {
-        aggregator.add(columns, count);
-        if (reduced.size() >= context.limits().blockRows()) {
-          reduced.forEachBlock(0, writer);
-          reduced.truncate(0);
-        }
-      });
-      aggregator.finish();
-      reduced.forEachBlock(0, writer);
+        PiecewiseReduction reduction =
+            new PiecewiseReduction(store, rows, partition, context, writer)) {
+      pieces.ifPresentOrElse(reduction::run, reduction::run);
       return writer.finish();
     }
   }

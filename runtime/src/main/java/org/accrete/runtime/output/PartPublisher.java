@@ -70,7 +70,7 @@ public final class PartPublisher implements AutoCloseable {
         .granted
         .thenApplyAsync(
             _ -> write(table, partition, 0, List.of(), contents),
-            rows <= fewRows ? Runnable::run : compute)
+            rows <= fewRows ? Runnable::run : this::inTurn)
         .whenComplete((_, _) -> memory.resize(0))
         .thenCompose(Upload::table);
   }
@@ -79,13 +79,21 @@ public final class PartPublisher implements AutoCloseable {
   CompletableFuture<Upload> beginUpload(
       long table, int partition, List<Part> mergedFrom, Contents contents) {
     return CompletableFuture.supplyAsync(
-        () -> write(table, partition, 0, mergedFrom, contents), compute);
+        () -> write(table, partition, 0, mergedFrom, contents), this::inTurn);
+  }
+
+  private void inTurn(Runnable build) {
+    queue.execute(compute, build);
+  }
+
+  /** Writes a run on this thread, and keeps it on this node. */
+  Upload writeRun(long table, int partition, int number, Contents contents) {
+    return write(table, partition, TemporaryRuns.ordinal(number), List.of(), contents);
   }
 
   CompletableFuture<StoredRun> keepRun(long table, int partition, int number, Contents contents) {
     return CompletableFuture.supplyAsync(
-            () -> write(table, partition, TemporaryRuns.ordinal(number), List.of(), contents),
-            compute)
+            () -> writeRun(table, partition, number, contents), compute)
         .thenCompose(this::localCopyOf);
   }
 
@@ -153,10 +161,13 @@ public final class PartPublisher implements AutoCloseable {
       parts.suspect(before.part());
       return Optional.empty();
     }
-    return bytes.map(file ->
-        parts
-            .publish(before.part(), file)
-            .thenApply(durable -> new WrittenTable(List.of(durable), written.statistics())));
+    return bytes.map(file -> republish(new StoredRun(before.part(), file), written.statistics()));
+  }
+
+  CompletableFuture<WrittenTable> republish(StoredRun copy, Statistics statistics) {
+    return parts
+        .publish(copy.part(), copy.bytes())
+        .thenApply(durable -> new WrittenTable(List.of(durable), statistics));
   }
 
   /** The partition has been given up, and so are the files that are still being written. */

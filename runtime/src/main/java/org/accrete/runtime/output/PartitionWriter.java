@@ -2,9 +2,12 @@ package org.accrete.runtime.output;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.accrete.core.memory.RowList;
@@ -12,6 +15,7 @@ import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.HashRange;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
@@ -24,6 +28,7 @@ import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.recovery.SealEntry;
 import org.accrete.runtime.state.Arrangement;
 import org.accrete.runtime.state.RunFlusher;
 import org.accrete.runtime.state.SpillingStore;
@@ -41,24 +46,63 @@ public final class PartitionWriter implements RunFlusher {
   private final RunContext context;
   private final PartBuilder builder;
   private final PartPublisher publisher;
+  private final SealProgress progress;
+
+  /** Pieces are runs of their store, and their numbers lie above those of its other runs. */
+  private final class PieceFiles implements PiecewiseReduction.Pieces {
+    private final AtomicInteger nextNumber = new AtomicInteger(1 << 29);
+
+    @Override
+    public long nanos() {
+      return progress.nanos();
+    }
+
+    @Override
+    public int numberOf(Store store) {
+      return order.plan().stores().indexOf(store);
+    }
+
+    @Override
+    public Map<SealEntry.Piece, StoredRun> inherited(Store store) {
+      return progress.take(SealEntry.Piece.class, numberOf(store));
+    }
+
+    @Override
+    public void write(
+        Store store, PartPublisher.Contents contents, Function<Part, SealEntry.Piece> describe) {
+      PartPublisher.Upload file =
+          publisher.writeRun(
+              order.id() + numberOf(store), partition, nextNumber.getAndIncrement(), contents);
+      SealEntry.Piece piece = describe.apply(file.part());
+      if (file.part().rows() > 0) {
+        var _ = file.table().thenRun(() -> progress.save(piece, PiecewiseReduction.PIECE_NANOS));
+      }
+    }
+  }
 
   public PartitionWriter(
       StageOrder order,
       int partition,
       RuntimeLimits limits,
       RunContext context,
-      PartBuilder builder,
-      PartPublisher publisher) {
+      RunContext sealContext,
+      PartPublisher publisher,
+      SealProgress progress) {
+    this.progress = progress;
     this.order = order;
     this.partition = partition;
     this.limits = limits;
     this.context = context;
-    this.builder = builder;
+    builder = new PartBuilder(sealContext, Optional.of(new PieceFiles()));
     this.publisher = publisher;
   }
 
   public PartPublisher publisher() {
     return publisher;
+  }
+
+  public SealProgress progress() {
+    return progress;
   }
 
   @Override
@@ -116,9 +160,16 @@ public final class PartitionWriter implements RunFlusher {
                           tableOf(store),
                           partition,
                           List.of(),
-                          output ->
-                              builder.sealSpilled(
-                                  store, spilled.schema(), memtable, files, partition, output))))
+                          timed(
+                              store,
+                              output ->
+                                  builder.sealSpilled(
+                                      store,
+                                      spilled.schema(),
+                                      memtable,
+                                      files,
+                                      partition,
+                                      output)))))
           .thenCompose(PartPublisher.Upload::table);
     }
     return publisher.publish(
@@ -126,7 +177,7 @@ public final class PartitionWriter implements RunFlusher {
         partition,
         facts.size(),
         store.isSealedBy(Seal.Method.SORTED) ? facts.bytes() : 0,
-        output -> builder.seal(store, facts, partition, output));
+        timed(store, output -> builder.seal(store, facts, partition, output)));
   }
 
   /** Seals a store that is {@linkplain Seal.Method#STREAMED streamed} from these scans. */
@@ -137,7 +188,7 @@ public final class PartitionWriter implements RunFlusher {
         partition,
         rows,
         0,
-        output -> builder.stream(store, scans, UnaryOperator.identity(), output));
+        timed(store, output -> builder.stream(store, scans, UnaryOperator.identity(), output)));
   }
 
   /** Takes the facts as they are now, so that the partition can work on. */
@@ -225,7 +276,21 @@ public final class PartitionWriter implements RunFlusher {
         tableOf(store),
         partition,
         mergedFrom.stream().map(StoredRun::part).toList(),
-        output -> builder.sealOrdered(store, merge(store, runs, buffer), partition, output));
+        timed(
+            store,
+            output -> builder.sealOrdered(store, merge(store, runs, buffer), partition, output)));
+  }
+
+  private PartPublisher.Contents timed(Store store, PartPublisher.Contents contents) {
+    int number = order.plan().stores().indexOf(store);
+    return output -> {
+      progress.beginBuild(number);
+      try {
+        return contents.writeTo(output);
+      } finally {
+        progress.endBuild(number);
+      }
+    };
   }
 
   private RowCursor merge(Store store, List<StoredRun> runs, Optional<RunSorter> buffer) {

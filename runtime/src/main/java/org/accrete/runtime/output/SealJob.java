@@ -21,6 +21,7 @@ import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.recovery.SealEntry;
 
 /** One partition's stores on their way to being tables: final ones, or a snapshot. */
 public final class SealJob {
@@ -58,6 +59,7 @@ public final class SealJob {
         List<CellScan> scans = order.plan().streamedTo(i).stream().map(from::scan).toList();
         sealJob.start(
             i,
+            writer.progress(),
             () ->
                 (scans.isEmpty() ? writer.seal(store, facts) : writer.stream(store, scans))
                     .thenApply(written -> written.asOneOf(tables)));
@@ -94,9 +96,28 @@ public final class SealJob {
     return seal.role() instanceof Seal.Visible && seal.reduction().isEmpty();
   }
 
-  private void start(int store, Supplier<CompletableFuture<WrittenTable>> builder) {
+  /** A part that an earlier owner finished is only published again. */
+  private void start(
+      int store, SealProgress progress, Supplier<CompletableFuture<WrittenTable>> build) {
+    Supplier<CompletableFuture<WrittenTable>> builder =
+        () ->
+            build
+                .get()
+                .thenApply(written -> {
+                  written
+                      .parts()
+                      .forEach(durable ->
+                          progress.save(
+                              new SealEntry.Whole(store, durable.part(), written.statistics())));
+                  return written;
+                });
     builders.put(store, builder);
-    results.put(store, builder.get());
+    results.put(
+        store,
+        progress.take(SealEntry.Whole.class, store).entrySet().stream()
+            .findFirst()
+            .map(kept -> publisher.republish(kept.getValue(), kept.getKey().statistics()))
+            .orElseGet(builder));
   }
 
   /**

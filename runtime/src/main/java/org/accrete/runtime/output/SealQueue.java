@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,6 +15,9 @@ import java.util.function.LongSupplier;
  *
  * <p>One file may always go ahead, and a small one never waits. The queue holds at most one entry
  * for each store of each partition.
+ *
+ * <p>It also hands the files to the node's threads a few at a time, so that the runs of checkpoints
+ * and the backups' merges do not wait for a whole seal.
  */
 public final class SealQueue {
   private static final int MEMORY_DIVISOR = 3;
@@ -40,10 +44,42 @@ public final class SealQueue {
 
   private final LongSupplier roomBytes;
   private final Deque<Reservation> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> unstarted = new ArrayDeque<>();
+  private int freeThreads;
   private long reservedBytes;
 
-  public SealQueue(LongSupplier roomBytes) {
+  public SealQueue(LongSupplier roomBytes, int threads) {
     this.roomBytes = roomBytes;
+    freeThreads = threads;
+  }
+
+  /** Has the executor run the task once one of the queue's threads is free. */
+  void execute(Executor compute, Runnable task) {
+    Runnable inTurn =
+        () -> {
+          try {
+            task.run();
+          } finally {
+            startNext(1);
+          }
+        };
+    synchronized (this) {
+      unstarted.add(() -> compute.execute(inTurn));
+    }
+    startNext(0);
+  }
+
+  private void startNext(int freedThreads) {
+    Runnable start;
+    synchronized (this) {
+      freeThreads += freedThreads;
+      if (freeThreads == 0 || unstarted.isEmpty()) {
+        return;
+      }
+      freeThreads--;
+      start = unstarted.removeFirst();
+    }
+    start.run();
   }
 
   Reservation reserve(long bytes) {

@@ -69,7 +69,11 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
     }
     PartPublisher publisher =
         new PartPublisher(
-            parts, Runnable::run, new SealQueue(() -> Long.MAX_VALUE), fewRows, List.of());
+            parts,
+            Runnable::run,
+            new SealQueue(() -> Long.MAX_VALUE, Integer.MAX_VALUE),
+            fewRows,
+            List.of());
     int partition = Math.floorMod(order.id(), partitions);
     Map<Integer, WrittenTable> written = new ConcurrentSkipListMap<>();
     List<CompletableFuture<Void>> results = new ArrayList<>();

@@ -38,6 +38,10 @@ final class CheckpointGate {
     onlyChanges = true;
   }
 
+  void allowFull() {
+    onlyChanges = false;
+  }
+
   void postponeUntil(long nanos) {
     if (nanos - notBeforeNanos > 0) {
       notBeforeNanos = nanos;

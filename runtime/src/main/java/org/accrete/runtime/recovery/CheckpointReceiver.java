@@ -113,8 +113,8 @@ public final class CheckpointReceiver implements Agent {
     heap.addQueued(-arrival.bytes());
     Stream stream = arrival.message().stream();
     if (stages.contains(stream.stage())
-        && isBackupOf(current, stream.partition())
-        && current.placement().get(stream.partition()).owner().equals(arrival.from())) {
+        && isBackupOf(current, stream.subject())
+        && current.placement().get(stream.subject()).owner().equals(arrival.from())) {
       switch (arrival.message()) {
         case Chunk chunk -> post.accept(arrival.from(), take(chunk));
         case StatusRequest request -> post.accept(arrival.from(), answer(request));
@@ -148,7 +148,7 @@ public final class CheckpointReceiver implements Agent {
    */
   private void dropStreams(ClusterOrders current) {
     incoming.forEach((slot, stream) -> {
-      if (isBackupOf(current, slot.partition())) {
+      if (isBackupOf(current, stream.stream.subject())) {
         stream.refused = true;
         caughtUp.remove(slot);
         checkpoints.streams(slot.stage(), slot.partition()).forEach(checkpoints::delete);

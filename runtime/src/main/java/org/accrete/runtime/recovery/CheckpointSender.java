@@ -47,7 +47,6 @@ public final class CheckpointSender {
   private static final long FLUSH_GAP_NANOS = 4_000_000_000L;
 
   private static final int MAX_STREAM_TO_STATE = 6;
-  private static final int STREAMS_PER_EPOCH_BITS = 24;
 
   private enum State {
     /** The backups have nothing that could be added to. */
@@ -62,7 +61,6 @@ public final class CheckpointSender {
     CONFIRMED
   }
 
-  private final long stage;
   private final Partition partition;
   private final int chunkBytes;
   private final ChunkWindow window;
@@ -112,7 +110,6 @@ public final class CheckpointSender {
       RunCopier copier) {
     this.copier = copier;
     this.post = post;
-    this.stage = stage;
     this.partition = partition;
     this.chunkBytes = chunkBytes;
     window = new ChunkWindow(post);
@@ -148,10 +145,8 @@ public final class CheckpointSender {
         || !window.backups().contains(from)) {
       return;
     }
-    switch (message) {
-      case CheckpointMessage.Stored stored -> window.receive(from, stored, nowNanos);
-      case CheckpointMessage.Missing missing -> window.receive(from, missing, nowNanos);
-      default -> refused(nowNanos);
+    if (!window.receive(from, message, nowNanos)) {
+      refused(nowNanos);
     }
     noteConfirmation();
     if (state == State.CONFIRMED) {
@@ -178,6 +173,11 @@ public final class CheckpointSender {
     if (state == State.WRITING_ALL) {
       abandonStream();
     }
+  }
+
+  /** Undoes {@link #skipFullCheckpoints}. */
+  public void allowFullCheckpoints() {
+    gate.allowFull();
   }
 
   /** Undoes {@link #postpone} and {@link #skipFullCheckpoints}. */
@@ -336,10 +336,8 @@ public final class CheckpointSender {
     checkpointStartNanos = nowNanos;
   }
 
-  /** Its id is above those of every earlier owner's streams, which were begun in earlier epochs. */
   private void beginStream() {
-    long id = Math.max(stream.id() + 1, epoch << STREAMS_PER_EPOCH_BITS);
-    stream = new Stream(stage, partition.number(), id);
+    stream = stream.successorIn(epoch);
     streamBytes = 0;
     obsoleteRuns.beginStream();
     window.reset(backups);

@@ -71,14 +71,16 @@ final class ChunkWindow {
     storedByBackup.keySet().forEach(backup -> send(backup, unconfirmed.getLast()));
   }
 
-  void receive(NodeId from, CheckpointMessage.Stored stored, long nowNanos) {
-    confirm(from, stored.chunks());
-    statusDueNanos = nowNanos + STATUS_REQUEST_NANOS;
-  }
-
-  void receive(NodeId from, CheckpointMessage.Missing missing, long nowNanos) {
-    confirm(from, missing.stored());
-    resend(from, missing.request(), nowNanos);
+  /** Says false if the backup refuses the stream. */
+  boolean receive(NodeId from, CheckpointMessage reply, long nowNanos) {
+    if (reply instanceof CheckpointMessage.Stored stored) {
+      confirm(from, stored.chunks());
+      statusDueNanos = nowNanos + STATUS_REQUEST_NANOS;
+    } else if (reply instanceof CheckpointMessage.Missing missing) {
+      confirm(from, missing.stored());
+      resend(from, missing.request(), nowNanos);
+    }
+    return !(reply instanceof CheckpointMessage.Refused);
   }
 
   /** Asks the backups what they have, if they have been silent for a while. */

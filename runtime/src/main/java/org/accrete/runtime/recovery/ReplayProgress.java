@@ -50,11 +50,25 @@ public final class ReplayProgress {
   private final Debts facts = new Debts();
   private final Debts nanos = new Debts();
   private final StandingTotal undone = new StandingTotal();
+  private final long shortSealNanos;
+  private long sealingNanos;
+  private long takenOverNanos;
+
+  /** A seal tells its backups nothing for so long, and from then on how much it has not saved. */
+  public ReplayProgress(long shortSealNanos) {
+    this.shortSealNanos = shortSealNanos;
+  }
+
+  /** The next rewind also undoes so much of former owners' sealing. */
+  public void tookOverSeals(long unsavedNanos) {
+    takenOverNanos = unsavedNanos;
+  }
 
   /** The epochs since {@code afterEpoch} went back to the point, and made so many facts pending. */
   public void rewound(long afterEpoch, int point, long pendingAgain) {
     facts.queue(afterEpoch, pendingAgain);
-    nanos.add(afterEpoch, undone.rewind(point));
+    nanos.add(
+        afterEpoch, undone.rewind(point) + Math.min(sealingNanos, shortSealNanos) + takenOverNanos);
   }
 
   /** The worker's other partitions have moved away, and taken their share of the facts along. */
@@ -69,6 +83,12 @@ public final class ReplayProgress {
   /** The stage has run for so much longer, in this generation. */
   public void ran(int generation, long forNanos) {
     undone.add(generation, forNanos);
+    nanos.pay(forNanos);
+  }
+
+  /** The stage has been sealing for so much longer. */
+  public void sealed(long forNanos) {
+    sealingNanos += forNanos;
     nanos.pay(forNanos);
   }
 

@@ -32,6 +32,7 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
@@ -403,7 +404,11 @@ final class EpochEvaluation implements AutoCloseable {
     // Waiting for a turn behind other stages' slow steps must not look like a lost message.
     awaitsTurn = nowNanos - steppedNanos > LONG_WAIT_NANOS && !(waiting && inbox.isEmpty());
     counters.effort += awaitsTurn ? 1 : 0;
-    replay.ran(outbox.generation(), nowNanos - ranUntilNanos);
+    if (wave.phase() == StageProgress.Phase.SEALING) {
+      replay.sealed(nowNanos - ranUntilNanos);
+    } else {
+      replay.ran(outbox.generation(), nowNanos - ranUntilNanos);
+    }
     ranUntilNanos = nowNanos;
     if (wave.generation() > outbox.generation()) {
       draining = wave.generation() - 1;

@@ -14,6 +14,7 @@ import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.SharedCredit;
+import org.accrete.runtime.output.SealProgress;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageProgress.Phase;
@@ -44,7 +45,7 @@ final class StageTask implements AutoCloseable {
   private final ByteSink buffer;
   private final SharedCredit sharedCredit;
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
-  private final ReplayProgress replay = new ReplayProgress();
+  private final ReplayProgress replay = new ReplayProgress(SealProgress.SHORT_SEAL_NANOS);
   private final VectorBackoff backoff = new VectorBackoff();
   private final SliceAggregators slices;
   private final OutOfCoreRecovery recovery;
@@ -164,9 +165,10 @@ final class StageTask implements AutoCloseable {
   }
 
   void receive(NodeId from, CheckpointMessage reply) {
-    OwnedPartition owned = partitions.get(reply.stream().partition());
+    OwnedPartition owned = partitions.get(reply.stream().subject());
     if (owned != null) {
       owned.checkpointSender.receive(from, reply, context.scheduler().nanos());
+      owned.sealProgress.log().receive(from, reply, context.scheduler().nanos());
     }
   }
 
@@ -204,6 +206,11 @@ final class StageTask implements AutoCloseable {
             .filter(each -> !evaluated.contains(each))
             .mapToInt(each -> each.partition.beforeUnfinishedSlices())
             .reduce(rewinds.getLast().point(), Math::min);
+    replay.tookOverSeals(
+        partitions.values().stream()
+            .filter(each -> !evaluated.contains(each))
+            .mapToLong(each -> each.sealProgress.lostNanos())
+            .sum());
     replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), lostAfter, pendingAgain);
     evaluated = Set.copyOf(partitions.values());
     evaluation =
@@ -229,7 +236,8 @@ final class StageTask implements AutoCloseable {
     boolean waitsForCopy = false;
     for (OwnedPartition owned : partitions.values()) {
       int sent = recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
-      boolean lags = owned.checkpointSender.lags(nowNanos);
+      // A checkpoint may have to wait for the seal, which must not hold up a recovery.
+      boolean lags = owned.checkpointSender.lags(nowNanos) && !owned.isBeingSealed();
       work += sent;
       lagging |= lags;
       if (assignment.order.rewinds().size() > 1 && owned.checkpointSender.isCopyingToNewBackup()) {

@@ -68,6 +68,7 @@ final class WaveHandler {
       // With no checkpoint a rewind goes back to the start, so parked rows need not outlast firing.
       owned.partition.discardRowsFiredUpTo(wave.drained());
     }
+    owned.sealProgress.step();
     owned.partition.drained(wave.drained());
     owned.savedHistory.observe(wave.checkpointed(), context.scheduler().nanos());
     owned.partition.allHaveCheckpointed(owned.savedHistory.longSaved(rewinds));

@@ -43,6 +43,9 @@ final class EngineCluster {
   /** Of each node that is started from now on. */
   long heapBytes = FakeNode.LIMITS.heapBytes();
 
+  /** So much time passes whenever a background task looks at the clock. */
+  long nanosPerLookInATask;
+
   final RuntimeLimits limits;
 
   private final Map<NodeId, FakeNode> nodes = new TreeMap<>();

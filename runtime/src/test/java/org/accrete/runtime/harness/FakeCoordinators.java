@@ -79,6 +79,10 @@ final class FakeCoordinators implements StageDecisions {
     return Optional.ofNullable(started).map(StageOrder::id);
   }
 
+  StagePlan plan() {
+    return Objects.requireNonNull(started).plan();
+  }
+
   NodeId leader() {
     return members.first();
   }

@@ -43,6 +43,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   private final List<Agent> agents = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final Map<Part, MemorySegment> openParts = new HashMap<>();
+  private boolean isInTask;
 
   FakeNode(NodeId id, int workers, FakeCheckpointStorage disk, EngineCluster cluster) {
     this.id = id;
@@ -76,7 +77,9 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   /** Steps each other agent once, and runs one background task. */
   void stepOthers() {
     agents.stream().filter(agent -> !agent.isUrgent()).forEach(Agent::step);
+    isInTask = true;
     Optional.ofNullable(tasks.poll()).ifPresent(Runnable::run);
+    isInTask = false;
   }
 
   /** As the watchdog would. */
@@ -110,6 +113,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
 
   @Override
   public long nanos() {
+    cluster.delay(isInTask ? cluster.nanosPerLookInATask : 0);
     return cluster.nanos();
   }
 
@@ -157,18 +161,19 @@ final class FakeNode implements Scheduler, Network, PartStorage {
 
       @Override
       public CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom) {
-        MemorySegment bytes = whole();
+        MemorySegment bytes = whole(part);
         disk.runs.put(part, bytes);
         return FakeNode.this.publish(part, bytes);
       }
 
       @Override
       public CompletableFuture<DurablePart> keepLocally(Part part) {
-        disk.runs.put(part, whole());
+        disk.runs.put(part, whole(part));
         return CompletableFuture.completedFuture(new DurablePart(part, List.of(id)));
       }
 
-      private MemorySegment whole() {
+      private MemorySegment whole(Part part) {
+        cluster.tables.noteBuilt(part);
         return Arena.ofAuto()
             .allocate(contents.size(), Long.BYTES)
             .copyFrom(MemorySegment.ofArray(contents.take()));

@@ -32,7 +32,7 @@ import org.accrete.core.table.TableImage;
 final class FakeTables {
   private final Map<Part, byte[]> files = new HashMap<>();
   private final Map<Long, List<Part>> partsByTable = new HashMap<>();
-  private final Map<Integer, Integer> writes = new HashMap<>();
+  private final Map<Integer, Integer> builds = new HashMap<>();
   private long nextTable = 1;
 
   /** Gives the first of so many new tables' ids. */
@@ -41,12 +41,15 @@ final class FakeTables {
     return nextTable - count;
   }
 
-  int writesOf(int partition) {
-    return writes.getOrDefault(partition, 0);
+  int buildsOf(int partition) {
+    return builds.getOrDefault(partition, 0);
+  }
+
+  void noteBuilt(Part part) {
+    builds.merge(part.partition(), 1, Integer::sum);
   }
 
   void write(Part part, MemorySegment bytes) {
-    writes.merge(part.partition(), 1, Integer::sum);
     files.put(part, bytes.toArray(ValueLayout.JAVA_BYTE));
   }
 

@@ -14,17 +14,15 @@ import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.plan.Hub;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.harness.FakeCoordinators.Rewound;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.NodeLoad;
-import org.accrete.runtime.port.StageProgress.Phase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The bounds on slices and seals, which no checkpoint saves. Times are the fake cluster's. */
+/** The bounds on slices, which no checkpoint saves. Times are the fake cluster's. */
 final class UnsavedWorkTest {
   private static final long SECOND = 1_000_000_000L;
   private static final PlannerThresholds IN_SLICES =
@@ -122,25 +120,6 @@ final class UnsavedWorkTest {
         answer.replace(".0)", ")"));
   }
 
-  @Test
-  void aCrashKeepsThePartsThatWereSealed() {
-    String text = repeated(10, ".decl r#(a: number) .output r# r#(a) :- a = range(#, 1000).");
-    new PlannedQuery(cluster)
-        .run(
-            Compiler.compile("parts.dl", text),
-            IN_SLICES,
-            _ -> {
-              assertTrue(
-                  runUntil(
-                      seen -> seen.phase() == Phase.SEALING && cluster.tables.writesOf(1) >= 8, 0));
-              cluster.crash(Names.node(1));
-            });
-    ExpectedFailure.of(
-        "bugs/crash-repeats-a-seal.md",
-        "parts were built again",
-        () -> assertEquals(10, cluster.tables.writesOf(1), "parts were built again"));
-  }
-
   /** The trouble begins with the join. Fifty further haloes have no pair that counts. */
   private void countPairs(int haloes, int members, Runnable trouble) {
     String text =
@@ -194,7 +173,7 @@ final class UnsavedWorkTest {
         .collect(joining("\n"));
   }
 
-  private static EngineCluster cluster(int nodes, int vectorRows) {
+  static EngineCluster cluster(int nodes, int vectorRows) {
     RuntimeLimits limits =
         new RuntimeLimits(
             vectorRows, 4 * vectorRows, 1 << 20, 4, 1024, 1 << 18, SECOND / 10, SECOND, 1L << 30);

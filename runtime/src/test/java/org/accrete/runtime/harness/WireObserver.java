@@ -51,7 +51,7 @@ final class WireObserver implements EngineCluster.Observer {
     if (traffic == Traffic.FACTS) {
       return readRows(from, to, frame);
     } else if (traffic == Traffic.CHECKPOINTS) {
-      int partition = Codec.decode(CheckpointMessage.class, frame).stream().partition();
+      int partition = Codec.decode(CheckpointMessage.class, frame).stream().subject();
       return List.of("checkpoints", "checkpoints " + Names.partition(partition));
     } else if (Codec.decode(WaveMessage.class, frame) instanceof Wave wave) {
       lastWave = wave;

@@ -1,12 +1,30 @@
 package org.accrete.runtime.output;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SealQueueTest {
-  private final SealQueue queue = new SealQueue(() -> 3000);
+  private final SealQueue queue = new SealQueue(() -> 3000, 1);
+
+  @Test
+  void otherTasksNeedNotWaitForEveryFile() {
+    Deque<Runnable> pool = new ArrayDeque<>();
+    List<String> done = new ArrayList<>();
+    queue.execute(pool::add, () -> done.add("first file"));
+    queue.execute(pool::add, () -> done.add("second file"));
+    pool.add(() -> done.add("other"));
+    while (!pool.isEmpty()) {
+      pool.removeFirst().run();
+    }
+    assertEquals(List.of("first file", "other", "second file"), done);
+  }
 
   @Test
   void filesWaitInOrderForAThirdOfTheMemory() {

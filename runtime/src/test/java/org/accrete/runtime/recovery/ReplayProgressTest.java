@@ -10,7 +10,7 @@ class ReplayProgressTest {
   private static final long SECOND = 1_000_000_000L;
   private static final long ALL_REDONE = Long.MAX_VALUE;
 
-  private final ReplayProgress replay = new ReplayProgress();
+  private final ReplayProgress replay = new ReplayProgress(10);
 
   @Test
   void aWorkerWithNothingToRedoStillCountsTheTimeThatWasUndone() {

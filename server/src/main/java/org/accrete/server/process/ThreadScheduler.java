@@ -51,7 +51,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             betweenLooks,
             thread -> ManagementFactory.getThreadMXBean().getThreadUserTime(thread.threadId()),
             this.onDefect);
-    computing = pool("compute-", workers);
+    // Seals may take one thread for each worker, for minutes.
+    computing = pool("compute-", workers + 1);
     waiting = pool("disk-", DISK_THREADS);
   }
 
