@@ -39,7 +39,7 @@ enum LongStage {
         """
         .decl edge(from: number, to: number, weight: number) .input edge
         .decl out(a: number, b: number) .output out
-        out(-1, -1).
+        out(0, 0).
         """
             + rules;
   }
