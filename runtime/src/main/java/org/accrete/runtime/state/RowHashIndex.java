@@ -6,6 +6,7 @@ import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.table.KeyColumns;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a row by its leading columns, with open addressing.
@@ -17,17 +18,32 @@ import org.accrete.core.table.KeyColumns;
  * <p>The time goes into waiting for memory. So a batch is searched in passes, and those that miss
  * the cache have no branches, which lets the processor overlap the misses: fetch the slots, pick
  * each key's likely row, compare the rows. Only the keys that are left over go one by one.
+ *
+ * <p>A large table grows a little with each vector. Its successor is filled beside it, and is whole
+ * before the table is four fifths full.
  */
 public final class RowHashIndex implements AutoCloseable {
   static final int ABSENT = -1;
   private static final long SLOT_BITS = 0xFFFF_FFFFL;
 
+  /** So many vectors of rows are hashed again in one step, which spares a second table. */
+  private static final int VECTORS_MOVED_AT_ONCE = 4096;
+
+  private static final int MOVED_PER_ARRIVAL = 16;
+
   private final Rows rows;
   private final int keyWidth;
   private final ScratchBuffers scratch;
-  private final NativeArray slots;
+  private NativeArray slots;
   private int mask = -1;
   private int limit;
+
+  /** The next table, while it is being filled. It has the first {@link #moved} rows. */
+  private @Nullable NativeArray larger;
+
+  private int largerMask;
+  private int moved;
+  private long rehashedRows;
 
   /**
    * Holds the result of reads that are made only to warm the cache, so that they are not elided.
@@ -48,7 +64,9 @@ public final class RowHashIndex implements AutoCloseable {
    * where they first appeared.
    */
   public int findOrAdd(long[][] keys, int count, int[] found) {
-    reserve(rows.size() + count);
+    if (rows.size() + count > limit) {
+      grow(rows.size() + count, count);
+    }
     int[] chosen = scratch.chosen;
     int unsettled = findLikely(keys, count, found);
     int known = rows.size();
@@ -71,17 +89,17 @@ public final class RowHashIndex implements AutoCloseable {
     return added;
   }
 
-  /** Makes room for this many rows in all. */
+  /** Makes room for this many rows in all, in one step. */
   void reserve(int needed) {
     if (needed > limit) {
-      grow(needed);
+      grow(needed, needed);
     }
   }
 
   /** Gives each key's row, or {@link #ABSENT}. */
   void find(long[][] keys, int count, int[] found) {
     if (mask < 0) {
-      grow(0);
+      grow(0, 0);
     }
     int unsettled = findLikely(keys, count, found);
     for (int next = 0; next < unsettled; next++) {
@@ -103,10 +121,10 @@ public final class RowHashIndex implements AutoCloseable {
     return SelectionVectors.nonZero(doubts, count, scratch.chosen);
   }
 
-  private void touchSlots(long[] hashes, int count) {
+  private void touchSlots(NativeArray table, long[] hashes, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += slots.touchInt((int) hashes[i] & mask);
+      sum += table.touchInt((int) hashes[i] & largerMask);
     }
     touched = sum;
   }
@@ -135,14 +153,14 @@ public final class RowHashIndex implements AutoCloseable {
   /** Reads each key's first four slots, as two pairs. */
   private void fetchSlots(long[] hashes, int count, long[] former, long[] latter) {
     for (int i = 0; i < count; i++) {
-      int pair = firstSlot((int) hashes[i]) >>> 1;
+      int pair = firstSlot((int) hashes[i], mask) >>> 1;
       former[i] = slots.get(pair);
       latter[i] = slots.get(pair + 1);
     }
   }
 
   /** Four slots from there lie in one cache line. Reads across two would not overlap. */
-  private int firstSlot(int hash) {
+  private static int firstSlot(int hash, int mask) {
     return hash & mask & ~3;
   }
 
@@ -154,7 +172,7 @@ public final class RowHashIndex implements AutoCloseable {
 
   /** Returns the key's row, or the complement of the free slot where it belongs. */
   private int probe(int hash, long[][] keys, int i, int known) {
-    for (int slot = firstSlot(hash); ; slot = (slot + 1) & mask) {
+    for (int slot = firstSlot(hash, mask); ; slot = (slot + 1) & mask) {
       int entry = slots.getInt(slot);
       if (entry == 0) {
         return ~slot;
@@ -175,37 +193,69 @@ public final class RowHashIndex implements AutoCloseable {
     return true;
   }
 
-  private void grow(int needed) {
-    int size = 1 << KeyColumns.bitsFor(needed + needed / 2 + 4);
-    mask = size - 1;
-    limit = size / 3 * 2;
-    slots.clearInts(size);
-    // The rows are read in order. Writing the slots at random on disk could take minutes.
-    slots.pageInInsteadOf(rows);
-    for (int first = 0; first < rows.size(); first += scratch.vectorRows) {
-      int count = Math.min(scratch.vectorRows, rows.size() - first);
-      Arrays.fill(scratch.hashes, 0, count, SecretHash.SEED);
-      for (int column = 0; column < keyWidth; column++) {
-        rows.read(column, first, count, scratch.values);
-        SecretHash.extendAll(scratch.hashes, scratch.values, count);
-      }
-      touchSlots(scratch.hashes, count);
-      insertDistinct(scratch.hashes, first, count);
+  /** The work that growing has taken so far. */
+  long rehashedRows() {
+    return rehashedRows;
+  }
+
+  private void grow(int needed, int arriving) {
+    long affordable = (long) MOVED_PER_ARRIVAL * arriving;
+    boolean atOnce =
+        rows.size() <= Math.max(affordable, (long) VECTORS_MOVED_AT_ONCE * scratch.vectorRows);
+    if (atOnce || mask < 0) {
+      close();
+      larger = null;
+      affordable = rows.size();
+    }
+    if (larger == null) {
+      largerMask = (1 << KeyColumns.bitsFor(needed + needed / 2 + 4)) - 1;
+      moved = 0;
+      larger = new NativeArray(scratch.factMemory);
+      larger.clearInts(largerMask + 1);
+      // The rows are read in order. Writing the slots at random on disk could take minutes.
+      larger.pageInInsteadOf(rows);
+    }
+    moveRows(larger, (int) Math.min(rows.size(), moved + affordable));
+    if (moved == rows.size()) {
+      slots.close();
+      slots = larger;
+      larger = null;
+      mask = largerMask;
+      limit = (mask + 1) / 3 * 2;
     }
   }
 
-  private void insertDistinct(long[] hashes, int firstRow, int count) {
-    for (int i = 0; i < count; i++) {
-      int slot = firstSlot((int) hashes[i]);
-      while (slots.getInt(slot) != 0) {
-        slot = (slot + 1) & mask;
+  private void moveRows(NativeArray table, int end) {
+    while (moved < end) {
+      int count = Math.min(scratch.vectorRows, end - moved);
+      Arrays.fill(scratch.hashes, 0, count, SecretHash.SEED);
+      for (int column = 0; column < keyWidth; column++) {
+        rows.read(column, moved, count, scratch.values);
+        SecretHash.extendAll(scratch.hashes, scratch.values, count);
       }
-      slots.setInt(slot, ((int) hashes[i] & ~mask) | (firstRow + i + 1));
+      touchSlots(table, scratch.hashes, count);
+      insertDistinct(table, scratch.hashes, moved, count);
+      moved += count;
+      rehashedRows += count;
+    }
+  }
+
+  private void insertDistinct(NativeArray table, long[] hashes, int firstRow, int count) {
+    int bits = largerMask;
+    for (int i = 0; i < count; i++) {
+      int slot = firstSlot((int) hashes[i], bits);
+      while (table.getInt(slot) != 0) {
+        slot = (slot + 1) & bits;
+      }
+      table.setInt(slot, ((int) hashes[i] & ~bits) | (firstRow + i + 1));
     }
   }
 
   @Override
   public void close() {
     slots.close();
+    if (larger != null) {
+      larger.close();
+    }
   }
 }
