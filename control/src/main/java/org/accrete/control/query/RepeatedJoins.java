@@ -10,7 +10,8 @@ import org.accrete.runtime.port.StageProgress;
 
 /**
  * Takes what rewinds have had done twice out of the counts of a query's running stage. After a
- * rewind to the start, counting begins again. After any other, it pauses for the redoing.
+ * rewind to the start, counting begins again. After any other, it pauses for the redoing. A new
+ * leader cannot tell what earlier rewinds had repeated, so after those it also begins again.
  */
 final class RepeatedJoins {
   private long stageId = -1;
@@ -21,10 +22,13 @@ final class RepeatedJoins {
   /** Few waves gather counts, so an epoch begins with some that lack the last one's final joins. */
   private boolean awaitsNews;
 
+  private boolean missedRewinds;
+
   /** For progress that is running. */
   List<PipelineStats> leaveOut(RunningStage stage, StageProgress progress) {
     if (stage.id() != stageId) {
       stageId = stage.id();
+      missedRewinds = stage.rewinds().size() > 2;
       seen = List.of();
       repeated = List.of();
     }
@@ -37,12 +41,13 @@ final class RepeatedJoins {
       return List.of();
     }
     boolean beginsEpoch = epoch != last.epoch();
-    if (last.point() == Rewind.NOTHING) {
+    if (last.point() == Rewind.NOTHING || missedRewinds) {
       repeated = beginsEpoch || awaitsNews ? all : repeated;
     } else if ((progress.redoing() || awaitsNews) && !seen.isEmpty()) {
       repeated = combine(combine(all, seen, PipelineStats::less), repeated, PipelineStats::plus);
     }
     awaitsNews = beginsEpoch || (awaitsNews && all.equals(seen));
+    missedRewinds &= awaitsNews;
     epoch = last.epoch();
     seen = all;
     return combine(all, repeated, PipelineStats::less);

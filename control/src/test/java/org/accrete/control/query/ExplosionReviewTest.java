@@ -68,6 +68,14 @@ class ExplosionReviewTest {
     explodesOnlyAt(MANY + 100);
   }
 
+  @Test
+  void aNewLeaderDoesNotCountWhatMayHaveBeenRepeatedUnderTheLast() {
+    stage = stage.withRewind(Rewind.start(2)).withRewind(new Rewind(3, 5, 5, List.of(0)));
+    observe(MANY - 10, false);
+    observe(MANY - 1, false);
+    explodesOnlyAt(2 * MANY - 1);
+  }
+
   private void explodesOnlyAt(long joined) {
     observe(joined - 1, false);
     assertEquals(List.of(), asked);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.progress.WaveReport.Workload;
 import org.accrete.runtime.recovery.StandingTotal;
 
@@ -12,8 +13,8 @@ import org.accrete.runtime.recovery.StandingTotal;
  * only collects its rows, or has spilled them, holds both copies until it is sealed.
  *
  * <p>So the rows that came to such stores after a rewind's point are left out, and their repeats
- * count in their place. A new leader cannot tell when the rows that it finds came, and leaves them
- * all out. Amounts are the most bytes that the rows could take.
+ * count in their place. Every node follows the leader's count by the waves, so a new leader has it
+ * too. Amounts are the most bytes that the rows could take.
  */
 final class RepeatedRows {
   /** Beside its columns, for a row's stamp and its place in a hash table. */
@@ -35,11 +36,29 @@ final class RepeatedRows {
     counted.add(generation, Math.max(0, held(stores, workload) - leftOut - counted.standing()));
   }
 
+  /** What the next wave tells the nodes. */
+  long counted() {
+    return counted.standing();
+  }
+
+  /** Takes the leader's count, once this node knows of the rewind that began the wave's epoch. */
+  void follow(WaveMessage.Wave wave, List<Rewind> rewinds) {
+    if (wave.phase() == StageProgress.Phase.RUNNING
+        && rewinds.getLast().epoch() == wave.id().epoch()) {
+      rewind(rewinds);
+      counted.add(wave.generation(), Math.max(0, wave.collectedBytes() - counted.standing()));
+    }
+  }
+
   void undergo(List<Rewind> rewinds) {
+    rewind(rewinds);
+    leftOut = Math.max(0, found - counted.standing());
+  }
+
+  private void rewind(List<Rewind> rewinds) {
     for (; rewindsUndergone < rewinds.size(); rewindsUndergone++) {
       counted.rewind(rewinds.get(rewindsUndergone).point());
     }
-    leftOut = Math.max(0, found - counted.standing());
   }
 
   /** The stage's bytes that count towards its quota. */

@@ -149,6 +149,7 @@ final class StageCoordinator {
         circulatingRows,
         snapshot,
         gather,
+        metrics.repeatedRows.counted(),
         metrics.usageForNextLeader(orders));
   }
 

@@ -17,7 +17,7 @@ final class StageMetrics {
   private static final NodeId THE_REST = new NodeId("the-rest:0");
 
   final long startNanos;
-  final RepeatedRows repeatedRows = new RepeatedRows();
+  final RepeatedRows repeatedRows;
   private final Map<NodeId, NodeUsage> usage = new TreeMap<>();
   private NodeUsage total = NodeUsage.NONE;
   private List<StageProgress.NodeLoad> nodes = List.of();
@@ -31,7 +31,8 @@ final class StageMetrics {
   private boolean changed;
 
   /** Starts from the last leader's {@link #usageForNextLeader}. */
-  StageMetrics(long startNanos, Map<NodeId, NodeUsage> inherited) {
+  StageMetrics(long startNanos, Map<NodeId, NodeUsage> inherited, RepeatedRows repeatedRows) {
+    this.repeatedRows = repeatedRows;
     this.startNanos = startNanos;
     usage.putAll(inherited);
     unclaimed = Objects.requireNonNullElse(usage.remove(THE_REST), NodeUsage.NONE);

@@ -3,6 +3,7 @@ package org.accrete.runtime.progress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,7 @@ public final class WaveAgent implements Agent {
   /** When each stage's very first wave came, so that a new leader knows the stage's age. */
   private final Map<Long, Long> beganNanos = new LinkedHashMap<>();
 
+  private final Map<Long, RepeatedRows> repeatedRows = new LinkedHashMap<>();
   private final Map<Long, StageProgress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable ClusterOrders latest;
   private @Nullable ClusterOrders orders;
@@ -145,6 +147,7 @@ public final class WaveAgent implements Agent {
     openWaves.keySet().retainAll(running);
     inheritedUsage.keySet().retainAll(running);
     beganNanos.keySet().retainAll(running);
+    repeatedRows.keySet().retainAll(running);
     List<Long> coordinated = current.leader().equals(self) ? running : List.of();
     coordinators.keySet().retainAll(coordinated);
     metricsByStage.keySet().retainAll(coordinated);
@@ -177,11 +180,16 @@ public final class WaveAgent implements Agent {
     StageMetrics metrics =
         new StageMetrics(
             beganNanos.getOrDefault(stage.id(), nowNanos),
-            inheritedUsage.getOrDefault(stage.id(), Map.of()));
+            inheritedUsage.getOrDefault(stage.id(), Map.of()),
+            repeatedRowsOf(stage));
     if (beganNanos.containsKey(stage.id())) {
       metrics.watched(stage.rewinds().getFirst().epoch());
     }
     return metrics;
+  }
+
+  private RepeatedRows repeatedRowsOf(StageOrder stage) {
+    return repeatedRows.computeIfAbsent(stage.id(), _ -> new RepeatedRows());
   }
 
   private void broadcast(Wave wave) {
@@ -199,6 +207,9 @@ public final class WaveAgent implements Agent {
     if (!wave.usageForNextLeader().isEmpty()) {
       inheritedUsage.put(wave.id().stage(), wave.usageForNextLeader());
     }
+    Objects.requireNonNull(orders).stages().stream()
+        .filter(stage -> stage.id() == wave.id().stage())
+        .forEach(stage -> repeatedRowsOf(stage).follow(wave, stage.rewinds()));
     openWaves.put(wave.id().stage(), new OpenWave(wave, workers.size() + tree.answering()));
     tree.children().forEach(child -> post.accept(child, wave));
     workers.forEach(worker -> worker.accept(wave));

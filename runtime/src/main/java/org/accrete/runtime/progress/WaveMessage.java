@@ -36,6 +36,7 @@ public sealed interface WaveMessage {
    * @param admitsCentres whether floods are short of pending facts, and so should begin more cells
    * @param circulatingRows what the last wave counted, from which workers size their batches
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
+   * @param collectedBytes for the next leader: see {@link RepeatedRows}
    * @param usageForNextLeader now and then, what nobody would report to the next leader if this one
    *     were lost
    */
@@ -52,6 +53,7 @@ public sealed interface WaveMessage {
       long circulatingRows,
       long snapshot,
       Gather gather,
+      long collectedBytes,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)
       implements WaveMessage {
     public static final long NO_SNAPSHOT = -1;

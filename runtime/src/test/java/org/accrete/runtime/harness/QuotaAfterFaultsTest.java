@@ -30,14 +30,18 @@ final class QuotaAfterFaultsTest {
 
   private long peakBytes;
   private int faults;
+  private boolean checkpoints;
 
   @ParameterizedTest
-  @ValueSource(strings = {"crash", "leader's crash", "handover"})
+  @ValueSource(
+      strings = {"crash", "leader's crash", "leader's crash after checkpoints", "handover"})
   void aFaultNeitherUsesUpTheQuotaNorLiftsIt(String kind) {
+    checkpoints = kind.endsWith("checkpoints");
     Consumer<EngineCluster> fault =
         switch (kind) {
           case "crash" -> cluster -> cluster.crash(Names.node(1));
-          case "leader's crash" -> cluster -> cluster.crash(Names.node(0));
+          case "leader's crash", "leader's crash after checkpoints" ->
+              cluster -> cluster.crash(Names.node(0));
           default -> cluster -> cluster.coordinators.handOver(1);
         };
     String expected = run(Long.MAX_VALUE, _ -> {});
@@ -59,6 +63,8 @@ final class QuotaAfterFaultsTest {
         Compiler.compile("join.dl", JOIN),
         AS_IF_LARGE,
         _ -> {
+          cluster.tick();
+          cluster.delay(checkpoints ? 40_000_000_000L : 0);
           while (cluster.coordinators.events.stream().allMatch(Rewound.class::isInstance)) {
             StageProgress seen = cluster.progress().orElse(null);
             if (seen != null && seen.joined() > 0) {
@@ -68,6 +74,7 @@ final class QuotaAfterFaultsTest {
                 fault.accept(cluster);
               }
             }
+            cluster.delay(checkpoints ? 10_000_000 : 0);
             cluster.tick();
           }
         });
