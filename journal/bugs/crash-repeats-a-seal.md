@@ -1,12 +1,33 @@
-# A crash repeats all of a long seal
+# A crash repeated all of a long seal
 
-**Open.** Found by a tester of `7143d708`, on real processes.
+**Found by** a tester of `7143d708`, on real processes.
 
-**How it shows.** Standard deviations are worked out while sealing, at about 6 microseconds a group. A node that was killed 72 seconds into that cost 73 seconds, and one killed after 150 cost 151. The answers were right.
+**How it showed.** Standard deviations are worked out while sealing, at about 6 microseconds a group. A node that was killed 72 seconds into that cost 73 seconds, and one killed after 150 cost 151. The answers were right.
 
-**Cause.** Nothing saves a seal's progress. The leader hears of a partition's parts only when every partition has sealed all of its stores, so a new owner builds them all again (`SealJob.ofFinal`).
+**Cause.** Nothing saved a seal's progress. The leader hears of a partition's parts only when every partition has sealed all of its stores, so a new owner built them all again.
 
-**No fix has been tried.** Waves could report each part as it becomes durable, and the next epoch's orders could leave those out, as they do for a rebuild. That is sound only where the fixpoint is unique, and storage
-must keep the lost node's uncommitted parts. One store that takes over a minute would also need its part written in pieces.
+**Fix.**
 
-**Test.** `UnsavedWorkTest.aCrashKeepsThePartsThatWereSealed` is an expected failure.
+- Ten seconds after the fixpoint, a partition begins to list its finished parts at its backups (`SealLog`). A new owner publishes those again, and builds only the rest.
+- A reduction that has computed for four seconds also writes its results as pieces of four seconds each, which are copied and listed in the same way. A new owner merges the input again, but reads those groups' results.
+  It checks a hash of the groups' keys, so a piece of other groups would fail the query and could not change its answer.
+- Seals go to the node's threads a few at a time, and the pool has one thread more than they may use. Before, a recovery's runs and a backup's merges waited behind a node's whole seal.
+- Firing does not pause for a checkpoint that is itself waiting for the seal.
+- The log also says how long the owner had worked on what it had not saved, and `lost_seconds` counts that.
+
+| option | why it was not built |
+| --- | --- |
+| Report each part to the leader | The leader may be the node that crashes, and every part would need a commit. |
+| List the parts in the ordinary checkpoints | A checkpoint that must flush a buffer waits until the seal has read it. |
+| Let pieces be the table's parts | Readers of sorted answers, of tables beside an index and of rebuilt parts were written for one part in each partition. |
+
+**Cost.** A seal of under ten seconds sends nothing more. A slow reduction encodes and copies its results twice, and its pieces take disk until the stage ends. `lost_seconds` is up to ten seconds too high after a crash in a seal.
+
+**Tests.** `LongSealTest` and `PiecewiseReductionTest`. With the ten seconds set to none and pieces of ten rows, 100 ambushed seeds of the simulator passed. [The run on real processes](../runs/cost-of-one-crash.md) has a seal of over three minutes.
+
+## Still open
+
+- **Sorting and encoding one part** are not saved half way. Pieces cannot help, since joining them is the same encoding again. So a crash repeats the part that each thread was writing, and the merging of a reduction's input.
+- **A stage with several fixpoints,** such as a flood, saves no parts, since a new owner may reach another fixpoint.
+
+`lost_seconds` reports both. `LongSealTest.aCrashKeepsMostOfOneSlowSort` is an expected failure.

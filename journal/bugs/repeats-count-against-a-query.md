@@ -16,7 +16,10 @@ It now counts from the first figures that are gathered in the new epoch.
 
 Multiplying the limits by the number of rewinds was rejected, since a few handovers would lift them. Removing the repeats themselves would mean merging runs that the backups hold too.
 
+**Under a new leader** both counts were at first lost, as their author noted. The quota then left out every row that had been collected, and joins that earlier rewinds had repeated counted again.
+Waves now carry the quota's count to every node. A new leader starts the count of joins again if the stage has been rewound before, which can put off the review of a real explosion.
+
 **Tests.** `QuotaAfterFaultsTest` and `ExplosionReviewTest`. Both also require that the limit still holds after the fault.
 
-**Cost.** Both figures are estimates. Rows that a rewind undid but that are not sent again stay uncounted, and so do all the rows that a new leader finds in a stage with checkpoints. So after a fault a stage
+**Cost.** Both figures are estimates. Rows that a rewind undid but that are not sent again stay uncounted. So after a fault a stage
 may hold more than its quota, by at most one quota for each fault.

@@ -15,4 +15,4 @@ again in eighths after 40 seconds. A gap between steps counts for two seconds at
 
 **Cost.** More stages are given up, and their new plan sends every row. Time is elapsed time, so that happens sooner on a crowded worker.
 
-**What is left.** The hash tables of ordinary stores, and of a slice's groups, still grow in one step. No failure of that kind has been reproduced.
+**What is left.** [Other hash tables](hash-tables-grow-in-one-step.md) were mended later, and [the limits were shortened](no-slack-in-the-minute.md).

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.Phase;
 import org.junit.jupiter.api.Test;
@@ -92,9 +94,25 @@ final class LongSealTest {
 
   @Test
   void sealingThatWasNotSavedCountsAsRedoing() {
-    cluster.nanosPerLookInATask = 2 * SECOND;
+    // Each of the node's three partitions has built ten parts.
+    assertTrue(secondsRedone(TEN_OUTPUTS, 2) >= 60);
+  }
+
+  @Test
+  void aCrashKeepsMostOfOneSlowSort() {
+    long seconds = secondsRedone(TEN_OUTPUTS.lines().findFirst().orElseThrow(), 70);
+    ExpectedFailure.of(
+        "bugs/crash-repeats-a-seal.md",
+        "s were redone",
+        () -> assertTrue(seconds <= 60, seconds + " s were redone"));
+  }
+
+  /** The crash comes when the parts have been built, and none is durable. */
+  private long secondsRedone(String text, int secondsForAPart) {
+    AtomicLong nanos = new AtomicLong();
+    cluster.nanosPerLookInATask = secondsForAPart * SECOND;
     run(
-        TEN_OUTPUTS,
+        text,
         () -> {
           cluster.inTransit.hold("parts");
           runFor(20);
@@ -102,10 +120,10 @@ final class LongSealTest {
           cluster.crash(Names.node(1));
           long crashed = cluster.nanos();
           await(seen -> seen.epoch() == 2 && !seen.redoing());
-          // Its three partitions had each built ten parts.
-          assertTrue(cluster.nanos() - crashed >= 60 * SECOND);
+          nanos.set(cluster.nanos() - crashed);
           cluster.inTransit.release("parts");
         });
+    return nanos.get() / SECOND;
   }
 
   /** The trouble comes as each stage begins, and must not change the answer. */
