@@ -26,6 +26,22 @@ public record JobFolder(Path path) {
     return new Credentials(path.resolve("credentials"));
   }
 
+  /** A job's first file is its launcher's lock, and it may have stopped just before making that.
+   * A site may purge such empty files, and then the credentials still show whose folder it is. */
+  boolean isOursOrEmpty() {
+    List<String> names = namesIn(path);
+    List<String> locks = namesIn(path.resolve("locks"));
+    return names.isEmpty()
+        || locks.contains("launcher")
+        || (names.equals(List.of("locks")) && locks.isEmpty())
+        || (credentials().exist() && names.contains("runs"));
+  }
+
+  private static List<String> namesIn(Path folder) {
+    String[] names = folder.toFile().list();
+    return names == null ? List.of() : List.of(names);
+  }
+
   Path log(int node) throws IOException {
     return Files.createDirectories(path.resolve("logs")).resolve(JobPlan.folderName(node) + ".log");
   }
@@ -107,8 +123,7 @@ public record JobFolder(Path path) {
 
   /** Lists the folder, since NFS may answer from its cache that a single file is missing. */
   private static <T> Optional<T> read(Class<T> type, Path file) throws IOException {
-    String[] names = file.toFile().getParentFile().list();
-    return names != null && List.of(names).contains(file.toFile().getName())
+    return namesIn(file.resolveSibling("")).contains(file.toFile().getName())
         ? Optional.of(Json.decode(type, Files.readAllBytes(file)))
         : Optional.empty();
   }

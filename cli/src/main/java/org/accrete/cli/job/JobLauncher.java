@@ -102,11 +102,7 @@ public final class JobLauncher {
 
   /** The folder is about to be closed to other users, which must not happen to a project's. */
   private static Path requireOursOrEmpty(Path path) {
-    String[] names = path.toFile().list();
-    if (names != null
-        && names.length > 0
-        && !Files.exists(path.resolve("locks"))
-        && !Files.exists(path.resolve("runs"))) {
+    if (!new JobFolder(path).isOursOrEmpty()) {
       throw CommandFailure.badInput(
           path + " holds files that no job made. Give --dir a folder of its own.");
     }
