@@ -8,4 +8,6 @@
 
 **Fix.** The limit now names the two parts that it covers, which are the data set's name and `--cluster-by`. So a new field cannot fall under it by omission.
 
+**Limit.** A node of 600M backed up and restored 100 such tags. With 260 it refused the backup itself, and asked for more `--memory`.
+
 **Test.** `RequestLimitsTest`.

@@ -26,8 +26,10 @@ public record JobFolder(Path path) {
     return new Credentials(path.resolve("credentials"));
   }
 
-  /** A job's first file is its launcher's lock, and it may have stopped just before making that.
-   * A site may purge such empty files, and then the credentials still show whose folder it is. */
+  /**
+   * A job's first file is its launcher's lock, and it may have stopped just before making that. A
+   * site may purge such empty files, and then the credentials still show whose folder it is.
+   */
   boolean isOursOrEmpty() {
     List<String> names = namesIn(path);
     List<String> locks = namesIn(path.resolve("locks"));

@@ -277,7 +277,7 @@ final class StoredRelations {
   }
 
   /** Data sets and loaded columns may have names that a program cannot spell, such as run-2. */
-  private static String identifier(String name) {
+  static String identifier(String name) {
     String word = name.replaceAll("[^\\w?]", "_");
     return word.matches("[A-Za-z_?].*") ? word : "_" + word;
   }

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.accrete.compiler.link.DatasetMentions;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Invocation;
@@ -107,14 +107,9 @@ final class RenewalAdvice {
     if (recipe.formerDataset().isEmpty()) {
       return false;
     }
-    String former = Pattern.quote(recipe.formerDataset());
-    String qualifier = Pattern.quote(recipe.formerDataset().replaceAll("\\W", "_"));
-    String written = recipe.request().unlinkedProgram();
     return recipe.inputs().stream()
             .anyMatch(input -> !DatasetName.parse(input.dataset()).dataset().equals(dataset))
-        || Pattern.compile("dataset\\s*=\\s*\"?" + former + "|" + qualifier + "\\.\\w+\\s*\\(")
-            .matcher(written)
-            .find();
+        || DatasetMentions.mayName(recipe.request().unlinkedProgram(), recipe.formerDataset());
   }
 
   private void warnOfAppendedRows(String dataset, Recipe recipe) {
