@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -117,7 +116,7 @@ public final class Checker {
             List.copyOf(facts),
             strata,
             List.copyOf(parameters),
-            disabledPasses(statements),
+            Statement.Pragma.disabledPasses(statements),
             List.of());
     SingleRowRelations singleRow = new SingleRowRelations(checked);
     for (Statement.Clause clause : clauses) {
@@ -152,20 +151,6 @@ public final class Checker {
     Type type = declarations.declaredType(parameter.type().orElseThrow()).primitive();
     ConstantTyping.value(parameter.value(), type);
     parameters.add(new Program.Parameter(parameter.name().text(), type, parameter.value().text()));
-  }
-
-  // Disabling a pass shows what the pass is worth. No pass is disabled by default, because nearly
-  // all save time. The measured exception is `match-components` on a power-law graph, which ran in
-  // under half the time without it. Use the pragma to time a pass, or to rule one out as the cause
-  // of a bug. See journal/decisions/optimiser.md.
-  private static List<String> disabledPasses(List<Statement> statements) {
-    return statements.stream()
-        .flatMap(statement ->
-            statement instanceof Statement.Pragma(String key, String value)
-                    && key.equals("disable-passes")
-                ? Stream.of(value.split(",", -1)).map(String::strip)
-                : Stream.empty())
-        .toList();
   }
 
   private void add(Statement.Clause clause) {

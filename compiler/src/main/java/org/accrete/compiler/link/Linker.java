@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.accrete.compiler.expand.Expander;
+import org.accrete.compiler.program.Program;
 import org.accrete.compiler.syntax.Lexer;
 import org.accrete.compiler.syntax.Parser;
 import org.accrete.compiler.syntax.SourceSpan;
@@ -57,6 +58,7 @@ public final class Linker {
     List<Statement> written = Expander.instantiate(Parser.program(source));
     List<Statement> statements = new ArrayList<>(Expander.flatten(written));
     ClashingDefinitions.check(written, options.only());
+    requireErrorChecks(statements);
     if (options.equals(LinkOptions.NONE)) {
       return whole + Links.sectionAfter(whole, List.of());
     }
@@ -76,6 +78,16 @@ public final class Linker {
             options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())
         + Links.sectionAfter(
             whole, new StoredRelations(statements, options, catalogue).statements());
+  }
+
+  /** Only the programs that {@code why} writes may do without them, and those are not linked. */
+  private static void requireErrorChecks(List<Statement> statements) {
+    if (Statement.Pragma.disabledPasses(statements).contains(Program.ERROR_CHECKS)) {
+      throw option("disable-passes", Program.ERROR_CHECKS)
+          .error(
+              "the checks for errors cannot be disabled",
+              "guard the operation that fails with a test");
+    }
   }
 
   /** The text with spaces for each name in an {@code .only}, and for the word or comma before. */

@@ -3,6 +3,7 @@ package org.accrete.compiler.syntax;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.Relation.Mark;
 
 /** One top-level part of a program, as written. Most tuning hints leave none. */
@@ -68,7 +69,22 @@ public sealed interface Statement {
   record Parameter(Token name, Optional<Token> type, Argument.Constant value)
       implements Statement {}
 
-  record Pragma(String key, String value) implements Statement {}
+  record Pragma(String key, String value) implements Statement {
+    // Disabling a pass shows what the pass is worth. No pass is disabled by default, because nearly
+    // all save time. The measured exception is `match-components` on a power-law graph, which ran
+    // in
+    // under half the time without it. Use the pragma to time a pass, or to rule one out as the
+    // cause
+    // of a bug. See journal/decisions/optimiser.md.
+    public static List<String> disabledPasses(List<Statement> statements) {
+      return statements.stream()
+          .flatMap(statement ->
+              statement instanceof Pragma(String key, String value) && key.equals("disable-passes")
+                  ? Stream.of(value.split(",", -1)).map(String::strip)
+                  : Stream.empty())
+          .toList();
+    }
+  }
 
   /** A component's name, with its type parameters or with arguments for them. */
   record ComponentType(Token name, List<Token> arguments) {}

@@ -286,6 +286,14 @@ final class LinkerTest {
             }));
   }
 
+  @Test
+  void noProgramDisablesTheChecksForErrors() {
+    String pragma = ".pragma \"disable-passes\" \"normalize, error-checks\"";
+    for (String text : List.of(pragma, ".comp C { " + pragma + " } .init c = C")) {
+      assertTrue(refusal(text, LinkOptions.NONE).contains("cannot be disabled"));
+    }
+  }
+
   private static LinkOptions parameters(Map<String, String> values) {
     return new LinkOptions(values, List.of(), Set.of(), List.of(), Map.of());
   }

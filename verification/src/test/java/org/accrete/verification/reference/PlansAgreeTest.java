@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
@@ -35,6 +37,22 @@ class PlansAgreeTest {
                     Dialect.WHOLE,
                     seed % 4 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL),
                 seed));
+  }
+
+  @Test
+  void whicheverPassesAreDisabled() {
+    IntStream.range(0, Integer.getInteger("plans.count", 200))
+        .parallel()
+        .forEach(seed -> {
+          SeededRandom random = new SeededRandom(seed);
+          Example drawn = Example.draw(random, Dialect.WHOLE, ExampleSize.SMALL);
+          String pragmas =
+              Optimizer.PASSES.stream()
+                  .filter(_ -> random.between(0, seed % 4) == 0)
+                  .map(pass -> "\n.pragma \"disable-passes\" \"" + pass.name() + "\"")
+                  .collect(Collectors.joining());
+          check(Example.of(drawn.text() + pragmas, drawn.inputs()), seed);
+        });
   }
 
   @Test
