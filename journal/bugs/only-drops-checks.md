@@ -12,6 +12,8 @@ such a rule to `visited`. The check for snapshots reads `scale`, on which `halo`
 that may lack rows, reads a merged column of one, or reads one that is now empty. What remains derives only rows that the whole
 program would, so no check fails falsely. `halo` now depends on `scale`, and `tree_main_progenitor` on `halo`.
 
+The test exempted `sublink-trees` with `.only descendant`, which so still ended every tree at a snapshot without particles. That output now depends on `catalogue`, and the exemption is gone.
+
 **Cost.** A query with `.only` runs more checks. With a `-trees` program it needs `scale`.
 
 **Test.** `LinkerTest.choosingOutputsKeepsThePartOfACheckThatNeedsNoOtherInput` and

@@ -15,6 +15,7 @@ A tester of the fix found that Python refused the advised `stellar_scale` and `v
 
 **Cost.** Queries that were answered from partial data now need the snapshots, or those facts. Saved results of these programs also depend on the simulation's `scale`.
 
-**What is left.** `accretion-histories` and `merger-rates` cannot tell a snapshot of `scale` that the trees leave out from one that has no haloes.
+**The whole box.** `accretion-histories` and `merger-rates` took a snapshot of `scale` that the trees leave out for an empty one. That gave medians of 0, and rates over too short a fall in redshift. They now pass over a snapshot
+without haloes, unless the simulation's own `catalogue` shows that it had none. Other data loses the rows of zeros before its first haloes (`aSnapshotThatTheTreesLeaveOutIsNotTakenToBeEmpty`).
 
 **Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`. In `test_simulation.py`, `test_a_snapshot_that_only_the_trees_have_fails` uses a real record.

@@ -33,7 +33,7 @@ import org.accrete.core.simulation.SnapshotList;
  */
 record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
   /** The measurements of haloes that a simulation gives for each of its snapshots, or for none. */
-  private static final Set<String> MEASURED = Set.of("stellar", "velocity");
+  private static final Set<String> MEASURED = Set.of("catalogue", "stellar", "velocity");
 
   /** Binds all of a query's inputs, to the data sets as {@code datasets} gives them. */
   static RecordedSnapshots bind(

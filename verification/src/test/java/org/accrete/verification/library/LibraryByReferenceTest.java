@@ -142,6 +142,19 @@ final class LibraryByReferenceTest extends LibraryAnswers {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"accretion-histories", "merger-rates"})
+  void aSnapshotThatTheTreesLeaveOutIsNotTakenToBeEmpty(String name) throws IOException {
+    String text = Library.text(name);
+    String trees =
+        "halo(1, -1, 3, 8, 1) halo(2, 1, 1, 4, 2) halo(3, 1, 1, 3, 3) halo(4, -1, 3, 7, 4)"
+            + " scale(1, 0.25) scale(3, 1)";
+    Program program = Compiler.compile("p.dl", text);
+    assertEquals(
+        answer(text, RelationRows.parse(program, trees)),
+        answer(text, RelationRows.parse(program, trees + " scale(0, 0.125) scale(2, 0.5)")));
+  }
+
   /** Alone, or beside a program that has other inputs and adds to what is checked. */
   @Test
   void choosingAnOutputKeepsItsProgramsChecks() throws IOException {
@@ -150,16 +163,13 @@ final class LibraryByReferenceTest extends LibraryAnswers {
       Program whole = Compiler.compile("whole.dl", text);
       String beside = whole.find("halo").isPresent() ? ".include \"ex-situ\"\n" : "";
       for (Relation output : whole.outputs()) {
-        // SubLink's descendants are those of `descendants`, which rest on no catalogue.
-        if (!output.name().equals("descendant")) {
-          for (String other : List.of("", beside)) {
-            Set<String> lost = new HashSet<>(checks(whole));
-            lost.removeAll(
-                checks(Compiler.compile("part.dl", text + other + ".only " + output.name())));
-            // The time of infall rests on no velocity, so that input is not read.
-            lost.removeIf(check -> output.name().equals("infall") && check.contains("velocit"));
-            assertEquals(Set.of(), lost, text + other + output.name());
-          }
+        for (String other : List.of("", beside)) {
+          Set<String> lost = new HashSet<>(checks(whole));
+          lost.removeAll(
+              checks(Compiler.compile("part.dl", text + other + ".only " + output.name())));
+          // The time of infall rests on no velocity, so that input is not read.
+          lost.removeIf(check -> output.name().equals("infall") && check.contains("velocit"));
+          assertEquals(Set.of(), lost, text + other + output.name());
         }
       }
     }
