@@ -8,4 +8,7 @@ text as a row.
 **Fix.** The split before it sees a record cross its end on a later line, and fails the load. The first wrong boundary always
 follows a right one, so it cannot be missed.
 
-**Test.** `TextInputTest.aQuotedLineBreakNeverMakesARow`.
+That refused valid files. `RecordBoundary` now follows both readings of the line at a split's start, inside quotes and outside, until they meet or one breaks the rules of quoting. The check above stays, so a wrong choice
+can only fail the load. That takes a field of over about 100 KB. Counting the quotes from the file's start would be exact, but every node would read the whole file.
+
+**Tests.** `aQuotedLineBreakNeverMakesARow` and `aLargeFileMayHaveAnyQuotedLineBreaks` in `TextInputTest`.

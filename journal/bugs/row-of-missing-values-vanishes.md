@@ -7,4 +7,7 @@ which shifted `@row`.
 
 **Fix.** The bytes cannot tell the two apart, so such a line is refused where the two readings would both load, with different rows. Blank lines at a file's end are still skipped.
 
+**Tried and undone.** We also refused such a line between numeric rows when `nan` is not given. That broke a spreadsheet with an empty row, which 0.2.0 documents and reads (`OtherToolsTextTest`). The line holds no value,
+and no reading of it gives a row, so skipping it loses nothing.
+
 **Test.** `DoubtfulTextTest.aBlankLineThatMayBeANullShiftsNoRow` and `bareDelimitersAreNoRowForSomeColumnsAndOneForOthers`.

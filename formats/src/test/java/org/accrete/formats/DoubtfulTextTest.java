@@ -1,5 +1,6 @@
 package org.accrete.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -208,25 +210,48 @@ class DoubtfulTextTest {
     assertTrue(blocks.size() < 100, () -> blocks.size() + " blocks");
   }
 
-  /** Each has exactly the bytes of a sound file with other rows. */
+  @Test
+  void aCutInANumberOfFixedFormatIsNoticed() throws IOException {
+    String rows = "1\t-1.250000e+03\n".repeat(3);
+    for (String rest : List.of("2", "2.5", "2.500000e+0")) {
+      text(rows + "2\t" + rest, "a b:float").fails(":4:", "cut short");
+    }
+    text("1\t10.125\n".repeat(100) + "2\t1", "a b:float").fails("cut short");
+    assertEquals(4, text(rows + "2\t2.500000e+03", "a b:float").rows().size());
+    assertEquals(9, text("1\t1.25\n".repeat(8) + "2\t2.5", "a b:float").rows().size());
+  }
+
+  @Test
+  void aRowOfSymbolsIsNotSkippedAsTheHeader() throws IOException {
+    text("M31\nM101\n", "a:symbol", "headers=true").fails("header or a row");
+    text("ann\tbob\nann\tcy\n", "a:symbol b:symbol", "headers=true").fails("header or a row");
+    assertRows("M31", text("name\nM31\n", "a:symbol", "headers=true"));
+    assertRows("M101", text("M31\nM101\n", "a:symbol", "headers=skip"));
+  }
+
+  @Test
+  void aSentenceIsNoHeader() throws IOException {
+    text("# mass has solar units\n1 2 3 4\n", "mass", CSV, "delimiter=whitespace").fails("remark");
+    assertRows("1|2|3", text("# mass of halo\n1\t2\t3\n", "halo snapshot mass"));
+    assertRows("1|2|3", text("# mass by snapshot\n1 2 3\n", "halo snapshot mass", "delimiter= "));
+    text("# mass snap halo\n1\t2\t3\n", "halo snapshot mass").fails("another order", "remark");
+  }
+
+  @Test
+  void oneWordOfUnmarkedUtf16IsRefused() throws IOException {
+    for (Charset wide : List.of(UTF_16LE, UTF_16BE)) {
+      TestInputs.of(Files.write(folder.resolve("wide"), "Мир".getBytes(wide)), "a:symbol")
+          .fails("UTF-16");
+    }
+  }
+
+  /** Each has exactly the bytes of an ordinary file with other rows. */
   @Test
   void mistakesThatLeaveNoTraceAreStillRead() {
     String bug = "text-that-looks-sound.md";
     String unnoticed = "nothing was thrown";
     ExpectedFailure.of(bug, unnoticed, () -> text("1\t25\n2\t3", "a b").fails("cut short"));
     ExpectedFailure.of(
-        bug, unnoticed, () -> text("M31\nM33\n", "a:symbol", "headers=true").fails("a row"));
-    ExpectedFailure.of(
-        bug,
-        unnoticed,
-        () ->
-            text("# mass has solar units\n1 2 3 4\n", "mass", CSV, "delimiter=whitespace")
-                .fails("remark"));
-    ExpectedFailure.of(
-        bug,
-        unnoticed,
-        () ->
-            TestInputs.of(Files.write(folder.resolve("wide"), "Мир".getBytes(UTF_16LE)), "a:symbol")
-                .fails("UTF-16"));
+        bug, unnoticed, () -> text("Leo\nDraco\n", "a:symbol", "headers=true").fails("a row"));
   }
 }

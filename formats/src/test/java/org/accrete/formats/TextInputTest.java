@@ -2,6 +2,7 @@ package org.accrete.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -244,7 +246,26 @@ class TextInputTest {
   @Test
   void aQuotedLineBreakNeverMakesARow() throws IOException {
     String row = "1,\"" + "x".repeat(1000) + "\n-1,see above\"\n";
-    text("id,note\n" + row.repeat(34_000), "id", "format=csv").fails("a line break in a quoted");
+    List<String> rows = text("id,note\n" + row.repeat(34_000), "id", "format=csv").rows();
+    assertEquals(Collections.nCopies(34_000, "1"), rows);
+    String huge = "1,\"" + "2,x\n".repeat(2_000_000) + "\"\n";
+    text("id,note\n" + huge.repeat(5), "id", "format=csv").fails("very long quoted field");
+  }
+
+  @Test
+  void aLargeFileMayHaveAnyQuotedLineBreaks() throws IOException {
+    Random random = new Random(1);
+    List<String> pieces = List.of("\n", "\r\n", "\"\"", ",", "-1,", "x".repeat(200));
+    StringBuilder table = new StringBuilder("id,note\n");
+    int count = 0;
+    while (table.length() < 34 << 20) {
+      table.append(count++).append(",\"");
+      random.ints(random.nextInt(20), 0, pieces.size()).forEach(at -> table.append(pieces.get(at)));
+      table.append("\"\n");
+    }
+    assertIterableEquals(
+        IntStream.range(0, count).mapToObj(Integer::toString).toList(),
+        text(table.toString(), "id", "format=csv").rows());
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.accrete.formats.text;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -11,6 +12,12 @@ import java.util.regex.Pattern;
  *     that it is given, which may have blanks where the rows have commas, but so has any sentence.
  */
 record CommentedHeader(List<String> names, boolean isDelimited) {
+  /** No column is called by these, but for "in" beside "out". */
+  private static final Set<String> PROSE =
+      Set.of(
+          "the", "is", "are", "was", "were", "has", "have", "in", "of", "with", "and", "for", "by",
+          "per", "each", "its", "their", "versus");
+
   static CommentedHeader of(String comment, TextDialect dialect) {
     String text =
         HeaderChecks.bareNames(
@@ -28,5 +35,13 @@ record CommentedHeader(List<String> names, boolean isDelimited) {
   /** False if it has a number or a phrase, as a remark may. */
   boolean hasOnlyNames() {
     return names.stream().noneMatch(name -> name.contains(" ") || HeaderChecks.isNumeric(name));
+  }
+
+  /** Whether a word that joins the parts of a sentence stands among others, and is no column's. */
+  boolean readsAsSentence(List<String> columns) {
+    return !names.contains("out")
+        && names.stream()
+            .limit(Math.max(0, names.size() - 1))
+            .anyMatch(word -> PROSE.contains(word) && !columns.contains(word));
   }
 }

@@ -14,6 +14,9 @@ import org.accrete.formats.common.FileDirective;
  * that a row was taken for the header, or that the header has another order.
  */
 record HeaderChecks(FileDirective directive, TextDialect dialect) {
+  static final String HEADER_OR_ROW =
+      "If it is a row, say headers=false. If it is the header, say headers=\"skip\".";
+
   private static final Pattern NUMBER =
       Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}_]+");
@@ -59,7 +62,7 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
           0,
           "this may be the header or a row, since it "
               + (isFirstLine ? "holds numbers" : "follows a comment or a blank line"),
-          "If it is a row, say headers=false. If it is the header, say headers=\"skip\".");
+          HEADER_OR_ROW);
     }
     List<String> bare =
         names.stream()
@@ -82,13 +85,21 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
             : Arrays.stream(PUNCTUATION.split(bareNames(comment)))
                 .filter(word -> !word.isEmpty())
                 .toList();
-    if (words.size() != declared().size() || !new CommentedHeader(words, isList).hasOnlyNames()) {
+    CommentedHeader bare = new CommentedHeader(words, isList);
+    if (words.size() != declared().size()
+        || !bare.hasOnlyNames()
+        || (!isList && bare.readsAsSentence(declared()))) {
       return;
     }
     List<String> found = plain(words);
     long known = found.stream().filter(declared()::contains).count();
     if (isList ? known >= 1 : (known >= 2 && (header.isDelimited() || rearrangesDeclared(found)))) {
-      checkOrder(words);
+      try {
+        checkOrder(words);
+      } catch (BadFieldException bad) {
+        throw new BadFieldException(
+            bad.field, bad.problem, bad.remedy + " If this line is only a remark, reword it.");
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.accrete.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.core.columns.Type;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
@@ -23,6 +25,7 @@ import org.accrete.formats.common.FileErrors;
  */
 final class HeaderSearch {
   static final int MOST_TITLES = 20;
+  private static final int ROWS_COMPARED = 100;
   private static final String BY_POSITION =
       "headers=false, comment=\"#\", and give positions, as in columns=\"0:2\".";
 
@@ -132,6 +135,14 @@ final class HeaderSearch {
           "several comments above this row could be its header, and they differ",
           "Say " + BY_POSITION);
     }
+    if (checks.dialect().delimiter().matches(" *")
+        && candidates.stream().allMatch(each -> each.readsAsSentence(wanted))) {
+      throw new BadFieldException(
+          0,
+          "the comment '%s' above this row reads as a remark, and no other line is a header"
+              .formatted(FileErrors.excerpt(String.join(" ", candidates.getLast().names()))),
+          "Say " + BY_POSITION);
+    }
     long taken = checks.directive().wantedColumns().stream().distinct().count();
     if (candidates.stream().noneMatch(each -> each.isDelimited() || each.names().size() <= taken)) {
       throw new BadFieldException(
@@ -183,8 +194,46 @@ final class HeaderSearch {
               + BY_POSITION);
     }
     checks.checkHeader(names, isFirstLine);
+    if (!checks.mustSkip() && isByPosition() && resemblesRows(names)) {
+      throw new BadFieldException(
+          0,
+          "this may be the header or a row, since it has none of the declared names, and resembles"
+              + " the rows below",
+          HeaderChecks.HEADER_OR_ROW);
+    }
     lines.position = next;
     return new TextHeader(names, lines.offset(), OptionalLong.empty());
+  }
+
+  /** Among symbols, whether one of these fields recurs in its column, perhaps with other digits. */
+  private boolean resemblesRows(List<String> line) {
+    if (!checks.directive().schema().types().stream().allMatch(Type.SYMBOL::equals)
+        || !Collections.disjoint(plain(line), wanted)
+        || HeaderChecks.countsFromZero(line)) {
+      return false;
+    }
+    boolean recurs = false;
+    for (int row = 0, at = next; row < ROWS_COMPARED && at > 0 && at < lines.limit; row++) {
+      try {
+        at = fields.tokenize(lines.text, at, lines.limit);
+      } catch (BadFieldException _) {
+        // It is reported when the rows are read, with its own line.
+        return false;
+      }
+      for (int field = 0; field < Math.min(line.size(), fields.count()); field++) {
+        String name = line.get(field);
+        if (!name.isEmpty() && HeaderChecks.isNumeric(fields.string(field))) {
+          return false;
+        }
+        recurs |=
+            !name.isEmpty() && withoutDigits(name).equals(withoutDigits(fields.string(field)));
+      }
+    }
+    return recurs;
+  }
+
+  private static String withoutDigits(String field) {
+    return field.replaceAll("\\d+", "0");
   }
 
   /** Moves to the next line that has fields, and returns them. None at the file's end. */

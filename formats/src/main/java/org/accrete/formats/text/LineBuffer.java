@@ -35,15 +35,6 @@ final class LineBuffer implements Closeable {
     return windowOffset + position;
   }
 
-  /** Where the line that ends at {@link #position} begins. It must have been read just now. */
-  long lastLineOffset() {
-    int start = position - 1;
-    while (start > 0 && !isLineEnd(text, start - 1)) {
-      start--;
-    }
-    return windowOffset + start;
-  }
-
   boolean hasNext() throws IOException {
     return position < limit || extend();
   }

@@ -1,7 +1,6 @@
 package org.accrete.formats.text;
 
 import java.io.EOFException;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +13,8 @@ import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 
 /**
- * Cuts a text file into ranges of bytes. A line belongs to the range in which it begins. A range
- * that begins inside a quoted field cannot know it, so the range before it fails.
+ * Cuts a text file into ranges of bytes, each from one {@link RecordBoundary} to the next. The
+ * first wrong boundary follows a right one, so the range before it fails.
  */
 public final class TextSplits {
   private static final long FEWEST_BYTES = 64 << 10;
@@ -61,28 +60,27 @@ public final class TextSplits {
     return splits;
   }
 
-  private void read(long start, long end, Consumer<RowBlock> blocks) {
+  private void read(long from, long to, Consumer<RowBlock> blocks) {
+    boolean isLast = to >= file.size();
+    long start = from == firstRow ? from : RecordBoundary.near(from, file, dialect);
+    long end = isLast || !dialect.quoted() ? to : RecordBoundary.near(to, file, dialect);
     BlockBuilder rows = new BlockBuilder(mapping.directive().readTypes(), blocks);
     RowParser parser = new RowParser(dialect, mapping, rows);
-    // The byte before the range tells whether a line begins exactly at its start.
     file.read(
-        start == firstRow ? start : start - 1,
+        start,
         lines -> {
-          if (start != firstRow) {
-            skipLine(lines);
-          }
           while (lines.offset() < end && lines.hasNext()) {
             // Gzipped text may be a thousand times its file's size, and must not give as many
             // blocks.
             long blockBytes = Math.clamp((lines.offset() - start) / 16, splitBytes, MOST_BYTES);
-            parser.parse(lines, Math.min(end, lines.offset() + blockBytes));
+            parser.parse(lines, to == Long.MAX_VALUE ? lines.offset() + blockBytes : end);
             rows.flush();
           }
-          if (dialect.quoted() && lines.offset() > end && lines.lastLineOffset() >= end) {
+          if (dialect.quoted() && !isLast && Math.min(file.size(), lines.offset()) > end) {
             throw new BadFieldException(
                 0,
-                "the row before this line has a line break in a quoted field, and the file is read"
-                    + " in pieces",
+                "the row before this line has line breaks in a very long quoted field, and the file"
+                    + " is read in pieces",
                 "Gzip the file, or also read a column as a symbol. It is then read in one piece.");
           }
           if (end != Long.MAX_VALUE && lines.offset() < end) {
@@ -91,11 +89,8 @@ public final class TextSplits {
           parser.finish(lines);
           return rows;
         });
-  }
-
-  private static void skipLine(LineBuffer lines) throws IOException {
-    if (lines.hasNext()) {
-      lines.position = LineBuffer.nextLine(lines.text, lines.position);
+    if (isLast && file.isSeekable()) {
+      UnendedLine.check(file, firstRow, dialect);
     }
   }
 }
