@@ -1,19 +1,23 @@
-# An append can take another run with equal parameters
+# An append took another run with equal parameters
 
-**This is open.** It was known when [the record](../decisions/simulation-record.md) was designed, and an independent review of 7143d708 listed it as a wrong answer.
+**Found by** an independent review of 7143d708. It was known when [the record](../decisions/simulation-record.md) was designed.
 
-**How it shows.** `--append` takes snapshots of another run if every recorded parameter and count is equal, and the folder has none of the loaded snapshots. It also
-misses a rewrite outside the sampled values, and believes the `--types` that are stated for a data set with no record.
+**How it showed.** `--append` took snapshots of another run if every recorded parameter and count was equal, and none of the loaded snapshots had been overwritten.
 
 **Cause.** A snapshot's files name neither their run nor the snapshot before them.
 
-These fixes were weighed on paper, and none was built.
+**Fix.** The record keeps up to 64 pairs of dark-matter particles that share a group in its latest snapshot (`Tracers`). An append looks for them in its first and last new snapshots, and is refused unless a quarter of the pairs
+still share a group (`ContinuityCheck`). A run whose own snapshots have failed that test, as made-up data may, is exempt.
 
-| fix | why not |
+| not chosen | why |
 | --- | --- |
-| Refuse without a loaded snapshot in the folder. | Runs delete or archive old snapshots, so this refuses sound appends. With an option to consent, the wrong append passes as before. |
-| Record the folder's path. | Sound runs are moved and staged, and a second run is often written where the first was. |
-| Digest every byte. | It would catch each rewrite, but every append would read the whole run. |
-| Check that the new haloes share particles with the last loaded ones. | This is the one left to try. It needs a query in each append, and a threshold that holds across large gaps. |
+| Refuse without a loaded snapshot in the folder. | Runs delete or archive old snapshots, so this refuses sound appends. |
+| Record the folder's path. | Sound runs are moved, and a second run is often written where the first was. |
+| Compare all members in a query. | The snapshot would be loaded before it is refused. |
 
-**Test.** An expected failure in `SimulationSurveyTest`.
+**Cost.** The record grows by up to 2 KB. Planning reads particle ids until it has found the pairs, and at most 2^28 rows of each of two snapshots. That was not timed on a large run.
+
+**Still open.** Nothing is shown for a snapshot that is earlier than the latest loaded one, since haloes come apart backwards in time. Nor is it for the first append after an upgrade or after the latest snapshot was dropped or replaced,
+for a snapshot with hardly any haloes, or for a run so large that the search meets few of the pairs. Two runs from the same initial conditions have nearly the same haloes, and pass. The `--types` that are stated for a data set with no record are believed.
+
+**Tests.** `SimulationSurveyTest.anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt`, which has the earlier snapshot as an expected failure, and `aRealRunIsRecognisedAcrossAnyGap`.

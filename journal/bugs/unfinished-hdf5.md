@@ -15,6 +15,8 @@ The reader takes no lock, since a simulation that reopens its file would then fa
 
 The readers of GADGET-4 and AREPO refuse two members whose id is 0 (`IncompleteSnapshotsTest.unwrittenIdsAreRefusedInGroupOrderToo`).
 
+They also refuse a halo that has particles and the mass 0, if the first halo has a mass (`SimulationSurveyTest.aCatalogueWhoseMassesAreHalfWrittenIsRefused`).
+
 **Still open.** Any other dataset that was closed half filled has the very bytes of one that holds zeros, so no reader can notice it. `Hdf5ViewsTest.rowsThatWereNeverWrittenStillReadAsZeros` is the expected failure.
 
 **Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused`, `soIsOneInTheOldLayout` and

@@ -694,6 +694,7 @@ components:
         fields: {type: array, items: *string, description: The patterns that chose further fields}
         subhaloes: {type: boolean, description: False for friends-of-friends groups}
         parameters: {type: object, additionalProperties: *string}
+        tracers: {type: array, items: {type: object}, description: "Particles by which later snapshots are recognised. Pass them on unchanged"}
         snapshots: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}
     SnapshotHeader:
       type: object

@@ -2,11 +2,13 @@ package org.accrete.core.simulation;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.wire.Tag;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters those of the run that no restart changes, such as its cosmology and units
  * @param snapshots in order
  * @param fields the patterns that chose further fields; absent from the JSON of older backups
+ * @param tracers those of its latest snapshot that had any; likewise
  */
 public record SimulationRecord(
     @Tag(1) String code,
@@ -29,14 +32,42 @@ public record SimulationRecord(
     @Tag(4) boolean subhaloes,
     @Tag(5) Map<String, String> parameters,
     @Tag(6) List<SnapshotHeader> snapshots,
-    @Tag(7) @Nullable List<String> fields) {
+    @Tag(7) @Nullable List<String> fields,
+    @Tag(8) @Nullable List<Tracers> tracers) {
 
-  private static final String OTHER_RUN =
+  /** The remedy for a snapshot of another run. */
+  public static final String OTHER_RUN =
       "Load another run into a data set of its own. If this one has changed, drop the data set and"
           + " load all of its snapshots again.";
 
   public SimulationRecord {
     fields = fields == null ? List.of() : fields;
+    tracers = tracers == null ? List.of() : tracers;
+  }
+
+  /** A record with no tracers. */
+  public SimulationRecord(
+      String code,
+      double boxSize,
+      List<Integer> types,
+      boolean subhaloes,
+      Map<String, String> parameters,
+      List<SnapshotHeader> snapshots,
+      List<String> fields) {
+    this(code, boxSize, types, subhaloes, parameters, snapshots, fields, List.of());
+  }
+
+  @Override
+  public List<Tracers> tracers() {
+    return Objects.requireNonNull(tracers);
+  }
+
+  /** The same, with the latest of these as its tracers. */
+  public SimulationRecord tracing(Stream<Tracers> candidates) {
+    List<Tracers> latest =
+        candidates.max(Comparator.comparingInt(Tracers::snapshot)).stream().toList();
+    return new SimulationRecord(
+        code, boxSize, types, subhaloes, parameters, snapshots, fields, latest);
   }
 
   @Override
@@ -82,12 +113,13 @@ public record SimulationRecord(
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields);
+        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields, tracers);
   }
 
   public SimulationRecord without(Collection<Integer> dropped) {
     Set<Integer> numbers = Set.copyOf(dropped);
-    return with(snapshots.stream().filter(each -> !numbers.contains(each.number())).toList());
+    return with(snapshots.stream().filter(each -> !numbers.contains(each.number())).toList())
+        .tracing(tracers().stream().filter(each -> !numbers.contains(each.snapshot())));
   }
 
   public List<Integer> numbers() {
@@ -124,7 +156,10 @@ public record SimulationRecord(
     }
     List<SnapshotHeader> inOrder = List.copyOf(byNumber.values());
     requireOrderOfTime(inOrder);
-    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder, fields);
+    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder, fields())
+        .tracing(
+            Stream.concat(
+                tracers().stream(), others.stream().flatMap(other -> other.tracers().stream())));
   }
 
   InputError otherRun(String what, Object own, Object theirs) {

@@ -1,6 +1,7 @@
 package org.accrete.formats.simulation;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Checks that a snapshot's particles lie where its catalogue says, by finding each subhalo's most
@@ -52,10 +53,17 @@ final class GroupOrderCheck {
         !subhaloes.equals(groups) && subhaloes.has(MOST_BOUND)
             ? checkMostBound(groups, subhaloes, particles, from, to)
             : Evidence.NONE;
+    // Without ids, each split of the catalogue takes its share of the groups.
+    LongUnaryOperator groupAt =
+        row ->
+            row >= subhaloes.rows()
+                ? groups.rows()
+                : (long) ((double) row / (double) subhaloes.rows() * (double) groups.rows());
     boolean shown =
-        from > 0
-            || ids == Evidence.ALL_FOUND
-            || PositionCheck.run(groups, particles)
+        ids == Evidence.ALL_FOUND
+            || PositionCheck.run(
+                groups, particles, groupAt.applyAsLong(from), groupAt.applyAsLong(to))
+            || from > 0
             || ids == Evidence.SOME_FOUND;
     ChunkHeader snapshot = particles.getFirst().chunks().header();
     ChunkHeader catalogue = groups.chunks().header();
@@ -104,9 +112,9 @@ final class GroupOrderCheck {
                   "subhalo %d of %s does not find its most bound particle here"
                       .formatted(number, groups.chunks().header().file()),
                   REMEDY);
-        } else if (isEvidence && whole) {
+        } else if ((isEvidence || from > 0) && whole) {
           evidence = Evidence.ALL_FOUND;
-          found++;
+          found += isEvidence ? 1 : 0;
         } else if (isEvidence && evidence == Evidence.NONE && isFirst) {
           evidence = Evidence.SOME_FOUND;
         }

@@ -23,6 +23,9 @@ import org.accrete.formats.hdf5.Hdf5Object;
  * @param index which element of the header's count applies
  */
 record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int index) {
+  static final String UNFINISHED_REMEDY =
+      "Load it once it is finished, or leave it out with --snapshots.";
+
   private static final int FEWEST_SPLIT_ROWS = 1 << 17;
   private static final int MOST_SPLITS = 1 << 16;
 
@@ -139,7 +142,7 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
         .header()
         .error(
             "some particles of " + group + " have not been written: their ids are 0",
-            "Load it once it is finished, or leave it out with --snapshots.");
+            UNFINISHED_REMEDY);
   }
 
   long rowsIn(ChunkHeader header) {

@@ -17,6 +17,7 @@ import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
 import org.accrete.core.simulation.SnapshotList;
+import org.accrete.core.simulation.Tracers;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
@@ -73,7 +74,7 @@ public record SimulationSurvey(
     InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
     List<SimulationRecord> described =
         added.parallelStream().map(each -> each.describe(versions)).toList();
-    return load(described, FileOpener.ANY_FILE, _ -> {})
+    return load(added, described, FileOpener.ANY_FILE, _ -> {})
         .map(load ->
             new Rows(
                 added.isEmpty()
@@ -86,13 +87,16 @@ public record SimulationSurvey(
   /**
    * Empty if no snapshot is new, unless the load states the types of a data set with no record.
    *
-   * @param added the description of each new snapshot
+   * @param added the description of each of the new snapshots
    * @param permit is shown each skipped snapshot's files, and throws an {@link InputError} to keep
    *     them unread
    * @throws InputError if the snapshots are not all of one run
    */
   public Optional<SimulationLoad> load(
-      List<SimulationRecord> added, FileOpener opener, Consumer<Path> permit) {
+      List<SnapshotFiles> snapshots,
+      List<SimulationRecord> added,
+      FileOpener opener,
+      Consumer<Path> permit) {
     List<SimulationRecord> skipped =
         SimulationFolder.findSkipped(folder, selection, permit).parallelStream()
             .flatMap(files -> describeIfReadable(files, opener, permit).stream())
@@ -114,7 +118,15 @@ public record SimulationSurvey(
                 .toList());
     recorded.ifPresent(load::extend);
     boolean statesTypes = !scaleFactors.isEmpty() && !selection.types().isEmpty();
-    return added.isEmpty() && !statesTypes ? Optional.empty() : Optional.of(load);
+    Optional<Tracers> tracers =
+        ContinuityCheck.run(
+            recorded.flatMap(known -> known.tracers().stream().findFirst()),
+            snapshots,
+            !skipped.isEmpty(),
+            new InputVersions(List.of(), opener));
+    return added.isEmpty() && !statesTypes
+        ? Optional.empty()
+        : Optional.of(new SimulationLoad(load.added().tracing(tracers.stream()), load.skipped()));
   }
 
   /**

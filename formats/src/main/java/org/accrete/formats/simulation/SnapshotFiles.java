@@ -78,6 +78,11 @@ public record SnapshotFiles(
         .toList();
   }
 
+  GroupedParticles groupedParticles() {
+    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+    return new GroupedParticles(snapshot, groupsOf(snapshot));
+  }
+
   private Optional<ChunkSet> groupsOf(ChunkSet snapshot) {
     Optional<ChunkSet> groups = catalogue.map(file -> new ChunkSet(file, snapshotsInLoad));
     ChunkHeader header = snapshot.header();

@@ -143,8 +143,19 @@ final class SubfindSnapshot {
     HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);
     JoinedColumn lengths = columns.integers(haloes, haloes.group() + "Len");
     JoinedColumn masses = columns.floats(haloes, haloes.group() + "Mass");
+    boolean hasMasses = masses.get(0) != 0;
     while (halo.advance() && halo.number() < to) {
       if (halo.number() >= from) {
+
+        if (hasMasses && masses.get(halo.number()) == 0 && lengths.get(halo.number()) > 0) {
+          throw haloes
+              .chunks()
+              .header()
+              .error(
+                  "%s %d has not been written: it has particles, but its mass is 0"
+                      .formatted(haloes.group(), halo.number()),
+                  JoinedTable.UNFINISHED_REMEDY);
+        }
         rows.set(0, SimulationRelations.haloId(snapshot, halo.number()));
         rows.set(1, snapshot);
         rows.set(2, lengths.get(halo.number()));

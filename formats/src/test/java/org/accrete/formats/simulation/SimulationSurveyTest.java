@@ -7,14 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
 import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.simulation.ToySimulation.Code;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,17 +122,71 @@ class SimulationSurveyTest {
     assertRefused("its Sizes gives group", () -> read("0"));
   }
 
-  @Test
-  void anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt() throws IOException {
-    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9);
-    SimulationRecord loaded = read("0-1");
-    Files.delete(folder.resolve("snap_000.hdf5"));
-    Files.delete(folder.resolve("snap_001.hdf5"));
-    new ToySimulation(folder, Code.AREPO, 0, 2).add(2, 9, 9);
+  @ParameterizedTest
+  @EnumSource
+  void anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt(Code code)
+      throws IOException {
+    // With one seed, a snapshot begins with the groups of the one before.
+    new ToySimulation(folder, code, 0, 1).add(1, 9, 9);
+    new ToySimulation(folder, code, 0, 1).add(2, 20, 9);
+    SimulationRecord loaded = read("1-2");
+    folder = folder.resolve("later");
+    new ToySimulation(folder, code, 0, 1).add(3, 30, 9);
+    assertEquals(List.of(1, 2, 3), numbers(append(loaded).orElseThrow()));
+    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(3, 30, 9);
+    assertRefused("another run", () -> append(loaded));
+    folder = folder.resolveSibling("earlier");
+    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(0, 9, 9);
     ExpectedFailure.of(
         "run-with-equal-parameters.md",
         "nothing was thrown",
         () -> assertRefused("another run", () -> append(loaded)));
+  }
+
+  @Test
+  void thePositionsOfEveryGroupAreChecked() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).add(0, 400, 9);
+    read("0");
+    toy.writeCatalogueChanged(
+        "Group",
+        table -> Collections.reverse(table.getOrDefault("GroupPos", List.of()).subList(350, 400)));
+    assertRefused("do not lie at their groups", () -> read("0"));
+  }
+
+  @Test
+  void aCatalogueWhoseMassesAreHalfWrittenIsRefused() throws IOException {
+    new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1)
+        .add(0, 20, 9)
+        .writeCatalogueChanged(
+            "Group",
+            table ->
+                Collections.fill(table.getOrDefault("GroupMass", List.of()).subList(10, 20), 0f));
+    assertRefused("has not been written", () -> read("0"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gadget4/output, 24", "swift, 8"})
+  void aRealRunIsRecognisedAcrossAnyGap(String name, int snapshots) {
+    Path run = Path.of(System.getenv().getOrDefault("ACCRETE_TEST_DATA", "/nonexistent"), name);
+    Assumptions.assumeTrue(Files.isDirectory(run), "needs " + name + " in ACCRETE_TEST_DATA");
+    List<GroupedParticles> all =
+        SimulationFolder.find(run, SnapshotSelection.ALL, _ -> {}).stream()
+            .map(SnapshotFiles::groupedParticles)
+            .toList();
+    assertEquals(128, all.getLast().drawPairs().length, 8);
+    for (int earlier = 0; earlier < snapshots; earlier++) {
+      long[] pairs = all.get(earlier).drawPairs();
+      for (int later = earlier + 1; pairs.length > 0 && later < snapshots; later++) {
+        assertEquals(
+            Optional.of(true), all.get(later).keepTogether(pairs), earlier + " to " + later);
+      }
+    }
+    // The same box, shifted by half its side, stands for another run.
+    long[] shifted =
+        LongStream.of(all.get(snapshots / 2).drawPairs())
+            .map(id -> (id + 16_912) % 32_768 + 1)
+            .toArray();
+    assertEquals(Optional.of(false), all.get(snapshots / 2 + 1).keepTogether(shifted));
   }
 
   /** Reads every row, and returns the record. */

@@ -60,6 +60,7 @@ final class ToySimulation {
   private String stripped = "";
   private int strippedChunks;
   private boolean hasPositions;
+  private boolean scattersIds;
   private final Map<String, Map<String, Object>> attributes = new TreeMap<>();
 
   /** Group 0 lies across the box's edge, unless no particle or group has a position. */
@@ -155,6 +156,19 @@ final class ToySimulation {
     write("snapdir_" + digits, "snap_" + digits, true);
   }
 
+  /** Writes the last catalogue of SUBFIND again, after a change to one table's datasets. */
+  void writeCatalogueChanged(String table, Consumer<Map<String, List<Object>>> change)
+      throws IOException {
+    change.accept(table(table));
+    write("groups_%03d".formatted(snapshot), catalogue() + "_%03d".formatted(snapshot), false);
+  }
+
+  /** Later snapshots deal the same ids out to other haloes. */
+  ToySimulation withScatteredIds() {
+    scattersIds = true;
+    return this;
+  }
+
   /** No later snapshot has stars. */
   ToySimulation withoutStars() {
     usedTypes = List.of(0, 1);
@@ -245,7 +259,8 @@ final class ToySimulation {
 
   private void addParticle(int type, long halo, int rank) {
     // AREPO's ids are given all 64 bits, and GADGET-4's the upper half of 32.
-    long id = code == Code.AREPO ? ++nextId * 0x9E3779B97F4A7C15L : ++nextId + Integer.MAX_VALUE;
+    long serial = scattersIds ? ++nextId * 37 % 1009 + nextId / 1009 * 1009 : ++nextId;
+    long id = code == Code.AREPO ? serial * 0x9E3779B97F4A7C15L : serial + Integer.MAX_VALUE;
     String group = "PartType" + type;
     put(group, "ParticleIDs", code == Code.GADGET4 ? (Object) (int) id : (Object) id);
     if (code == Code.SWIFT) {

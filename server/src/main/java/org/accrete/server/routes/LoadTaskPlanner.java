@@ -100,7 +100,7 @@ final class LoadTaskPlanner {
             .parallel()
             .mapToObj(index -> found.get(index).describe(opened.get(index).versions()))
             .toList();
-    Optional<SimulationLoad> load = SimulationListing.load(survey, added, allowed);
+    Optional<SimulationLoad> load = SimulationListing.load(survey, found, added, allowed);
     LoadApi.Source source =
         plan(
             origins,

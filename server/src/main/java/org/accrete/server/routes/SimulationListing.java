@@ -56,8 +56,12 @@ record SimulationListing(
 
   /** A snapshot that is loaded already may since have been moved to where nodes may not read. */
   static Optional<SimulationLoad> load(
-      SimulationSurvey survey, List<SimulationRecord> added, AllowedFolders allowed) {
+      SimulationSurvey survey,
+      List<SnapshotFiles> found,
+      List<SimulationRecord> added,
+      AllowedFolders allowed) {
     return survey.load(
+        found,
         added,
         allowed,
         file -> {
