@@ -289,3 +289,20 @@ def test_why_explains_a_plain_input_among_two_data_sets(cluster: accrete.Cluster
     answer = cluster.query(".decl e(x: number) .input e " + COPY, [box + "2", box])
     assert answer.why("p(3)")
     assert not answer.why("p(20)")
+
+
+@pytest.mark.parametrize("places", [["", "2"], ["2", ""]])
+@pytest.mark.parametrize("declared", ["", ".decl other(x: number) .input other"])
+@pytest.mark.parametrize("chosen", ["", ".output idle .only p"])
+def test_what_a_program_names_but_does_not_read_may_be_dropped(
+    cluster: accrete.Cluster, box: str, places: list[str], declared: str, chosen: str
+) -> None:
+    grow(cluster, box, unread=1)
+    idle = f" {declared} .decl idle(x: number) idle(x) :- other(x), unread(x). {chosen}"
+    cluster.query(COPY + idle, [box + each for each in places], save_as=box)
+    cluster.drop(box, "unread")
+    cluster.drop(box + "2")
+    for value in (20, 21):
+        grow(cluster, box, e=value)
+        assert_refreshes(cluster, box, "p")
+        assert len(stored(cluster, box, "p")) == value + 1

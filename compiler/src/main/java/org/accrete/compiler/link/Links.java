@@ -48,7 +48,8 @@ public record Links(String section, List<Lookup> lookups) {
   }
 
   /**
-   * The text as {@link Linker#link} would write it now.
+   * The text as {@link Linker#link} would write it now. A relation that has gone keeps its links,
+   * and is missed only if the query reads it.
    *
    * @throws ProgramError if the program no longer fits the data sets
    */
@@ -58,7 +59,8 @@ public record Links(String section, List<Lookup> lookups) {
       LinkOptions options,
       Function<String, List<RelationSchema>> catalogue) {
     String source = sourceOf(linked, options);
-    return source + sectionAfter(source, parse(name, source, options, catalogue).statements());
+    List<String> former = linked.substring(source.length()).lines().toList();
+    return source + sectionAfter(source, parse(name, source, options, catalogue).renewed(former));
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -90,25 +91,56 @@ final class StoredRelations {
       options.datasets().forEach(this::relationsOf);
     }
     options.use().forEach(this::requireUsable);
+    return mentioned.keySet().stream().flatMap(name -> statementsOf(name).stream()).toList();
+  }
+
+  /** The same, but a relation that has gone keeps the statements that it had among these. */
+  List<String> renewed(List<String> former) {
+    Map<String, List<String>> byName =
+        former.stream()
+            .filter(line -> line.startsWith("."))
+            .collect(Collectors.groupingBy(line -> line.split("[ (]", 3)[1]));
+    return mentioned.keySet().stream()
+        .map(name ->
+            (byName.containsKey(name) && isMissing(name)) ? byName.get(name) : statementsOf(name))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private boolean isMissing(String name) {
+    return !isSupplied(name) && needsLinking(name) && locate(name).flatMap(this::schema).isEmpty();
+  }
+
+  private boolean isSupplied(String name) {
+    return declared.contains(name) && options.supplied().contains(name);
+  }
+
+  private Optional<Location> locate(String name) {
+    return Optional.ofNullable(located.get(name)).or(() -> find(name, placeOf(name)));
+  }
+
+  private SourceSpan placeOf(String name) {
+    return Objects.requireNonNull(mentioned.get(name));
+  }
+
+  private List<String> statementsOf(String name) {
+    if (isSupplied(name)) {
+      return inputs.contains(name) ? List.of() : List.of(".input " + name);
+    } else if (!needsLinking(name)) {
+      return List.of();
+    }
+    Optional<Location> found = locate(name);
+    if (found.isEmpty() && !declared.contains(name) && !options.datasets().isEmpty()) {
+      throw unknown(name, placeOf(name));
+    }
     List<String> statements = new ArrayList<>();
-    mentioned.forEach((name, place) -> {
-      if (declared.contains(name) && options.supplied().contains(name)) {
-        statements.addAll(inputs.contains(name) ? List.of() : List.of(".input " + name));
-      } else if (needsLinking(name)) {
-        Optional<Location> found =
-            Optional.ofNullable(located.get(name)).or(() -> find(name, place));
-        if (found.isEmpty() && !declared.contains(name) && !options.datasets().isEmpty()) {
-          throw unknown(name, place);
-        }
-        found
-            .flatMap(this::schema)
-            .filter(_ -> !declared.contains(name))
-            .ifPresent(schema -> statements.add(declaration(name, schema)));
-        found
-            .filter(_ -> !located.containsKey(name))
-            .ifPresent(location -> statements.add(input(name, location)));
-      }
-    });
+    found
+        .flatMap(this::schema)
+        .filter(_ -> !declared.contains(name))
+        .ifPresent(schema -> statements.add(declaration(name, schema)));
+    found
+        .filter(_ -> !located.containsKey(name))
+        .ifPresent(location -> statements.add(input(name, location)));
     return statements;
   }
 

@@ -14,6 +14,7 @@ import org.accrete.core.wire.Tag;
  * @param source the text before it was linked, or empty if it is long or the library's
  * @param facts all that came with the query, as a program would write them; none if they are many
  * @param factRows by relation, how many rows came with the query
+ * @param revision the {@link #REVISION} of the release that took the query, or 0 if that is unknown
  */
 public record Invocation(
     @Tag(1) String library,
@@ -23,10 +24,13 @@ public record Invocation(
     @Tag(5) Map<String, String> parameters,
     @Tag(6) List<String> only,
     @Tag(7) List<String> facts,
-    @Tag(8) Map<String, Long> factRows) {
+    @Tag(8) Map<String, Long> factRows,
+    @Tag(9) int revision) {
+  /** Rises with each release that corrects answers. */
+  public static final int REVISION = 1;
 
   public static final Invocation NONE =
-      new Invocation("", "", List.of(), Map.of(), Map.of(), List.of(), List.of(), Map.of());
+      new Invocation("", "", List.of(), Map.of(), Map.of(), List.of(), List.of(), Map.of(), 0);
 
   /** The same options, with other names for their data sets. */
   Invocation renaming(UnaryOperator<String> rename) {
@@ -40,7 +44,8 @@ public record Invocation(
         parameters,
         only,
         facts,
-        factRows);
+        factRows,
+        revision);
   }
 
   /** Whether {@link #facts} says everything that came with the query. */

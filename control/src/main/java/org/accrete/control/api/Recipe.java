@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.accrete.core.wire.Tag;
 
@@ -36,6 +37,9 @@ public record Recipe(
     @Tag(7) String formerDataset,
     @Tag(8) List<Lookup> lookups,
     @Tag(9) boolean hasLookups) {
+  /** Stands in place of a data set's name for a change that contradicts nothing. */
+  public static final String NOWHERE = "";
+
   /** The recipe of a save that is being made. */
   public Recipe(
       long version,
@@ -46,9 +50,23 @@ public record Recipe(
     this(version, request, inputs, outputs, superseded, Map.of(), "", List.of(), true);
   }
 
-  public Recipe remembering(Map<String, String> changes) {
+  /** The same, with these past changes in place of its own. A {@link #doubt} stays. */
+  public Recipe remembering(Map<String, String> known) {
+    Map<String, String> changes = new TreeMap<>(known);
+    doubt().ifPresent(reason -> changes.put(NOWHERE, reason));
     return new Recipe(
         version, request, inputs, outputs, superseded, changes, formerDataset, lookups, hasLookups);
+  }
+
+  /** The same, with a reason for which its outputs may have been wrong from the start. */
+  public Recipe doubted(String reason) {
+    Map<String, String> changes = new TreeMap<>(pastChanges);
+    changes.put(NOWHERE, reason);
+    return remembering(changes);
+  }
+
+  public Optional<String> doubt() {
+    return Optional.ofNullable(pastChanges.get(NOWHERE));
   }
 
   /** The columns of a superseded input no longer matter. */

@@ -89,16 +89,23 @@ public final class RefreshResults {
         .flatMap(names -> names);
   }
 
-  /** Refuses a recipe that must not be run again, whatever it would read. */
+  /** Refuses a recipe that must not be run again, whatever it would read or a check would find. */
   public void checkRenewable(DatasetEntry dataset, Recipe recipe) {
-    for (StoredRelation output : outputsOf(datasets.named(dataset.name()), recipe.version())) {
+    if (!ReproductionCheck.isNeeded(datasets.named(dataset.name()), recipe.version())) {
+      checkNothingAppended(dataset.name(), recipe.version());
+    }
+    if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
+      throw Refusal.failed("the query that saved it cannot simply be run again");
+    }
+  }
+
+  /** Refuses unless the recipe's outputs are known to have only the rows that it saved. */
+  public void checkNothingAppended(String dataset, long recipe) {
+    for (StoredRelation output : outputsOf(datasets.named(dataset), recipe)) {
       Optional<String> loss = output.origin().lossOnRenewal(output.name());
       if (loss.isPresent()) {
         throw Refusal.failed(loss.get());
       }
-    }
-    if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
-      throw Refusal.failed("the query that saved it cannot simply be run again");
     }
   }
 
@@ -177,7 +184,7 @@ public final class RefreshResults {
 
     Map<String, QueryOutcome.SavedAnswer> answers = new TreeMap<>();
     List<StoredRelation> outputs = outputsOf(snapshot.getFirst(), version);
-    outputs.forEach(output -> answers.put(output.name(), answerOf(output)));
+    outputs.forEach(output -> answers.put(output.name(), answerOf(output, state)));
     List<String> names = List.copyOf(answers.keySet());
     boolean staysStale = !staleAmong(query.target().inputs(), refresh).isEmpty();
     workingState.put(
@@ -193,15 +200,17 @@ public final class RefreshResults {
     return answers;
   }
 
-  private QueryOutcome.SavedAnswer answerOf(StoredRelation output) {
+  static QueryOutcome.SavedAnswer answerOf(StoredRelation output, Catalogue state) {
+    ToLongFunction<ToLongFunction<Statistics>> net =
+        measure -> sum(output.tables(), measure, state) - sum(output.removed(), measure, state);
     return new QueryOutcome.SavedAnswer(
-        sum(output.tables(), Statistics::rows) - sum(output.removed(), Statistics::rows),
-        sum(output.tables(), Statistics::digest) - sum(output.removed(), Statistics::digest),
+        net.applyAsLong(Statistics::rows),
+        net.applyAsLong(Statistics::digest),
         output.tables(),
         output.removed());
   }
 
-  private long sum(List<Long> tables, ToLongFunction<Statistics> measure) {
+  private static long sum(List<Long> tables, ToLongFunction<Statistics> measure, Catalogue state) {
     return tables.stream().map(table -> state.table(table).statistics()).mapToLong(measure).sum();
   }
 

@@ -1,11 +1,14 @@
 package org.accrete.control.data;
 
+import static org.accrete.control.api.Recipe.NOWHERE;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,11 +36,9 @@ import org.accrete.control.state.StaleRelation;
  * can be read. So can one whose input was only dropped, as raw rows are to free the disks.
  *
  * <p>A recipe's inputs are older than the recipe, so one pass in order of version judges them all.
- * A tag's relations stay as they were judged when it was made.
+ * A tag's relations stay as they were judged when it was made, unless a doubt has arisen since.
  */
 final class Staleness {
-  /** Stands in place of a data set's name for a change that contradicts nothing. */
-  private static final String NOWHERE = "";
 
   private final Catalogue state;
 
@@ -46,6 +47,11 @@ final class Staleness {
 
   /** For each stale recipe, and each data set in which its inputs have changed, one such change. */
   private final Map<Long, NavigableMap<String, String>> changes = new HashMap<>();
+
+  /**
+   * For each recipe that has a {@linkplain Recipe#doubt doubt}, or read the outputs of one, why.
+   */
+  private final Map<Long, String> doubts = new HashMap<>();
 
   Staleness(Catalogue state) {
     this.state = state;
@@ -72,6 +78,14 @@ final class Staleness {
             nameOf(lookup.place())
                 + (lookup.wasFound() ? " has changed its columns" : " has been added"));
       }
+      recipe
+          .doubt()
+          .or(() ->
+              recipe.inputs().stream()
+                  .map(input -> doubts.get(input.version()))
+                  .filter(Objects::nonNull)
+                  .findFirst())
+          .ifPresent(why -> doubts.put(recipe.version(), why));
       if (!found.isEmpty()) {
         changes.put(recipe.version(), found);
       }
@@ -93,7 +107,9 @@ final class Staleness {
               .anyMatch(input ->
                   input.dataset().equals(dataset)
                       && relation.map(input.relation()::equals).orElse(true));
-      if (readsIt && isRenewable(recipe) && !known.equals(recipe.pastChanges())) {
+      if (readsIt
+          && isRenewable(recipe)
+          && !recipe.remembering(known).pastChanges().equals(recipe.pastChanges())) {
         remembering.add(recipe.remembering(known));
       }
     }
@@ -245,7 +261,11 @@ final class Staleness {
     Tagging tag =
         state.find(DatasetEntry.class, dataset).flatMap(DatasetEntry::tagging).orElse(null);
     if (tag != null) {
-      String why = tag.stale().get(relation);
+      String why =
+          tag.stale()
+              .getOrDefault(
+                  relation,
+                  find(dataset, relation).map(stored -> doubts.get(stored.created())).orElse(null));
       return why == null
           ? Collections.emptyNavigableMap()
           : new TreeMap<>(Map.of(tag.unreadable().contains(relation) ? dataset : NOWHERE, why));

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.ClusteringPlanner;
@@ -80,6 +81,25 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
         program,
         supplied,
         request.saveAs().isPresent() ? RecipeLookups.linksOf(request) : Links.NONE);
+  }
+
+  /**
+   * For binding: an input on which nothing depends is taken to be supplied, so it may be missing.
+   */
+  CompiledQuery withoutUnreadInputs() {
+    Set<String> needed = program.neededRelations();
+    Set<String> described =
+        program.relations().stream()
+            .filter(relation -> needed.contains(relation.name()))
+            .flatMap(relation -> relation.inputs().stream())
+            .flatMap(directive -> directive.snapshotsOf().stream())
+            .collect(Collectors.toSet());
+    Map<String, List<RowBlock>> given = new TreeMap<>(supplied);
+    program.inputs().stream()
+        .map(Relation::name)
+        .filter(name -> !needed.contains(name) && !described.contains(name))
+        .forEach(name -> given.putIfAbsent(name, List.of()));
+    return new CompiledQuery(program, given, links);
   }
 
   /** Asks the planner, which can take a while. */

@@ -59,7 +59,8 @@ public final class RecipeLookups {
     workingState
         .attempts()
         .run(
-            () -> workingState.put(new RecipeEntry(completed(entry.recipe()), entry.baseline())),
+            // No refresh continues from the rows of a release that could derive them wrongly.
+            () -> workingState.put(new RecipeEntry(completed(entry.recipe()))),
             reason ->
                 workingState.logAfterCommit(
                     "the program that saved "
@@ -68,7 +69,10 @@ public final class RecipeLookups {
                         + reason));
   }
 
-  /** Gives them to a recipe that was stored without. This compiles its program. */
+  /**
+   * Gives them to a recipe that was stored without, and looks for {@link EarlierFaults}. This
+   * compiles its program.
+   */
   public static Recipe completed(Recipe recipe) {
     QueryRequest request = recipe.request();
     try {
@@ -79,7 +83,8 @@ public final class RecipeLookups {
               program,
               linksOf(request),
               Lists.concat(recipe.inputs(), recipe.superseded()));
-      return recipe.withLookups(all);
+      return (EarlierFaults.mayAffect(program) ? recipe.doubted(EarlierFaults.REASON) : recipe)
+          .withLookups(all);
     } catch (ProgramError _) {
       // It can never run again, whatever the data sets come to hold.
       return recipe.withLookups(List.of());

@@ -2,7 +2,6 @@ package org.accrete.control.query;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.context.StoredNames;
@@ -74,7 +73,7 @@ final class RecipeRun {
   /** Former rows say nothing of a program that now means something else, so that starts afresh. */
   Bound bind(CompiledQuery compiled, DatasetManager datasets, Catalogue state) {
     QueryRequest request = recipe().request().linkedBy(compiled.links().section());
-    RecordedSnapshots inputs = RecordedSnapshots.bind(compiled, request, this::named, state);
+    RecordedSnapshots inputs = bindInputs(compiled, request, state);
     List<Recipe.Lookup> lookups = RecipeLookups.of(request, compiled, inputs.binding().read());
     boolean isSame =
         request.program().equals(recipe().request().program())
@@ -93,8 +92,24 @@ final class RecipeRun {
     return new Bound(request, inputs, lookups, baseline, all.ids());
   }
 
+  private RecordedSnapshots bindInputs(
+      CompiledQuery compiled, QueryRequest request, Catalogue state) {
+    try {
+      return RecordedSnapshots.bind(compiled.withoutUnreadInputs(), request, this::named, state);
+    } catch (Refusal refusal) {
+      throw recipe().inputs().stream()
+          .filter(input -> named(input.dataset()).find(input.relation()).isEmpty())
+          .findFirst()
+          .map(gone ->
+              Refusal.badRequest(
+                  "%s in data set %s has been dropped: %s"
+                      .formatted(gone.relation(), gone.dataset(), refusal.getMessage())))
+          .orElse(refusal);
+    }
+  }
+
+  /** One that has been dropped matters only if the program reads something of it. */
   private DatasetEntry named(String name) {
-    return Optional.ofNullable(visible.get(name))
-        .orElseThrow(() -> Refusal.notFound("unknown data set '" + name + "'"));
+    return visible.getOrDefault(name, DatasetEntry.empty(name, "", 0));
   }
 }

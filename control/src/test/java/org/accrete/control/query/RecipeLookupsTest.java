@@ -57,7 +57,7 @@ class RecipeLookupsTest {
             name -> name.equals("box") ? List.of(RelationSchema.ofNumbers("e", "id")) : List.of());
     Optional<String> box = Optional.of("box");
     var options =
-        new Invocation("", "", datasets, Map.of(), Map.of(), List.of(), List.of(), Map.of());
+        new Invocation("", "", datasets, Map.of(), Map.of(), List.of(), List.of(), Map.of(), 0);
     var request =
         new QueryRequest(
             "", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options, Map.of());

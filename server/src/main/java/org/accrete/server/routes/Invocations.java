@@ -62,7 +62,8 @@ final class Invocations {
         new TreeMap<>(requireNonNullElse(given.parameters(), Map.of())),
         requireNonNullElse(given.only(), List.of()),
         asText(program, facts),
-        rows);
+        rows,
+        Invocation.REVISION);
   }
 
   static SubmissionInfo info(QueryRequest request) {

@@ -78,7 +78,8 @@ record RecipeRoutes(ClusterService service) {
                 given.parameters(),
                 given.only(),
                 given.facts(),
-                given.factRows()),
+                given.factRows(),
+                0),
             Map.of());
     List<Recipe.Lookup> lookups =
         Stream.ofNullable(info.lookups())

@@ -102,7 +102,11 @@ final class WhyRoute {
                     compiler.programs().compile(original.programName(), original.program()),
                     asked.fact()));
     try {
-      return reply(question.answer(new Reruns(request, origin, query, original)), asked);
+      Reruns reruns = new Reruns(request, origin, query, original);
+      if (original.invocation().revision() < Invocation.REVISION) {
+        reruns.requireSameAnswer(status);
+      }
+      return reply(question.answer(reruns), asked);
     } catch (Unfinished unfinished) {
       return WhyReply.waitingFor(Long.toString(unfinished.query), asked.fact());
     } catch (WhyQuestion.Failure failure) {
@@ -130,16 +134,36 @@ final class WhyRoute {
     @Override
     public Optional<Function<String, List<List<Term.Value>>>> evaluate(
         String text, Set<String> given, String goal) {
+      return outputs(complete(text, given, List.of(goal)).id());
+    }
+
+    /**
+     * A derivation is this release's, so it explains only an answer that this release would give.
+     */
+    void requireSameAnswer(QueryReport then) {
+      QueryReport now =
+          complete(original.program(), original.invocation().factRows().keySet(), List.of());
+      for (QueryReport.Output output : then.outputs()) {
+        if (!now.outputs().contains(output)) {
+          throw Refusal.failed(
+              "an earlier release gave query %d wrong rows of %s; query %d has the right ones"
+                  .formatted(query, output.relation(), now.id()));
+        }
+      }
+    }
+
+    private QueryReport complete(String text, Set<String> given, List<String> goals) {
+      String goal = String.join("", goals);
       // Two queries may have the same rules, and differ only in their facts or their data set.
       String name = query + " " + origin.requestId() + goal + text;
       String id = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
       QueryRequest rerun =
-          compiler.run(request, text.length() + goal.length(), () -> rerun(id, text, given, goal));
+          compiler.run(request, text.length() + goal.length(), () -> rerun(id, text, given, goals));
       QueryReport status =
           await(service.from(origin.withRequestId(id)).submit(request.caller(), rerun));
       requireSameInputs(status.id());
       return switch (status.state()) {
-        case COMPLETE -> outputs(status.id());
+        case COMPLETE -> status;
         case FAILED ->
             throw new WhyQuestion.Failure("query " + status.id() + " failed: " + status.reason());
         case CANCELLED -> throw Refusal.failed("query " + status.id() + " was " + status.reason());
@@ -157,7 +181,7 @@ final class WhyRoute {
       return true;
     }
 
-    private QueryRequest rerun(String id, String text, Set<String> given, String goal) {
+    private QueryRequest rerun(String id, String text, Set<String> given, List<String> goals) {
       ProgramText source = new ProgramText("why, for query " + query, text);
       QueryRequest.checkProgram(source.name(), text);
       Program program;
@@ -174,7 +198,7 @@ final class WhyRoute {
       }
       Map<String, List<String>> kept =
           options.facts().stream().collect(Collectors.groupingBy(Compiler::relationOf));
-      List<String> facts = new ArrayList<>(List.of(goal));
+      List<String> facts = new ArrayList<>(goals);
       List<QuerySubmission.Block> empty = new ArrayList<>();
       options
           .factRows()

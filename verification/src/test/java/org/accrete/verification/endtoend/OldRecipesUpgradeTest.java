@@ -34,6 +34,7 @@ class OldRecipesUpgradeTest {
         }
         assertRenewed(client);
         assertSavedAgain(client);
+        assertWrongAnswersAreKnown(client);
       } finally {
         node.destroyForcibly().waitFor();
       }
@@ -61,7 +62,7 @@ class OldRecipesUpgradeTest {
     assertRows(client, "box");
   }
 
-  /** The backup does not say whether rows were appended, so the user must choose to renew. */
+  /** Its inputs do not give the rows of missed, so some may have been appended. */
   private static void assertSavedAgain(Shell client) throws Exception {
     client.json("drop copy --relation renamed");
     Shell.Result skipped =
@@ -72,6 +73,19 @@ class OldRecipesUpgradeTest {
     }
     assertEquals(List.of(), stale(client, "copy"));
     assertRows(client, "copy");
+  }
+
+  private static void assertWrongAnswersAreKnown(Shell client) throws Exception {
+    client
+        .run("why " + client.sortedLines("wrong-query").getFirst() + " hub(1)")
+        .expect(1, "wrong rows of hub");
+    client.run("why " + client.sortedLines("right-query").getFirst() + " tail(1)").expect(0);
+    assertEquals(List.of("big", "hub"), stale(client, "graph"));
+    assertEquals("[\"hub\",\"big\"]", client.json("refresh graph").get("refreshed").toString());
+    client.json("query -e \".output big\" -D graph --dataset graph");
+    assertEquals(List.of("1"), client.sortedLines("graph/big.csv"));
+    assertEquals(List.of(), stale(client, "graph"));
+    assertEquals(List.of("big", "hub"), stale(client, "graph@paper"));
   }
 
   private static void assertRows(Shell client, String dataset) throws Exception {
