@@ -21,7 +21,8 @@ import org.accrete.core.plan.Store.Merge;
 
 /**
  * Finds out whether stored links happen to be there in both directions, which no rule can show. A
- * sample rules most directed graphs out. The verdict is kept.
+ * sample rules most directed graphs out. The verdict is kept, unless this query had to derive the
+ * links, as from rows less their tombstones.
  */
 record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
   private static final long SAMPLE_ONE_IN = 1024;
@@ -43,7 +44,7 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
             new Clause(
                 Clause.NO_RULE,
                 variables,
-                Atom.of(RelationNames.helper(links.identity(), "sample"), ends),
+                Atom.of(nameFor("sample"), ends),
                 List.of(
                     new Goal.Match(Atom.of(links.name(), ends)),
                     Goal.oneIn(SAMPLE_ONE_IN, unordered))));
@@ -61,7 +62,7 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
         new Clause(
             Clause.NO_RULE,
             variables,
-            Atom.of(RelationNames.helper(links.identity(), purpose), found),
+            Atom.of(nameFor(purpose), found),
             List.of(
                 new Goal.Match(Atom.of(pairs, ends)),
                 new Goal.Absent(Atom.of(pairs, reversed)),
@@ -69,7 +70,14 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
     return worklist.need(keep(oneWay)).map(stats -> stats.rows() == 0);
   }
 
+  /** Other helpers of derived links are named after them too. */
+  private String nameFor(String purpose) {
+    return RelationNames.helper(
+        links.identity(), links.isShared() ? purpose : "symmetry_" + purpose);
+  }
+
   private String keep(Clause clause) {
-    return worklist.define(Definition.of(Merge.SET, List.of(clause)).cached(links.sources()));
+    Definition check = Definition.of(Merge.SET, List.of(clause));
+    return worklist.define(links.isShared() ? check.cached(links.sources()) : check.stored());
   }
 }
