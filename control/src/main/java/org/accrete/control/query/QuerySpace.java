@@ -30,8 +30,8 @@ final class QuerySpace {
   long suspendedAtMillis;
 
   /**
-   * Whether a stage has run for longer than an ordinary query does, and may never end. It stays so
-   * in later stages, or those who have started beside it would have to yield.
+   * Whether it has run for longer than an ordinary query does, and may never end. It stays so in
+   * later stages, or those who have started beside it would have to yield.
    */
   boolean overdue;
 
@@ -43,6 +43,9 @@ final class QuerySpace {
 
   /** The queries that it made room for, and that must end before it starts again. */
   Set<Long> yieldedTo = Set.of();
+
+  /** Whether it has yielded the disks while a query was overdue. It then waits even for such. */
+  boolean hasHadItsTry;
 
   Optional<DiskFailure> failure = Optional.empty();
 }

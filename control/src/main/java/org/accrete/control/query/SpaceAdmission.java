@@ -3,7 +3,9 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.accrete.core.plan.StagePlan;
 
 /**
@@ -52,17 +54,16 @@ final class SpaceAdmission {
   }
 
   /**
-   * Matches the queries of the analyst who has the oldest large query that is overdue. Others do
-   * not wait for the memory that these claim: they run beside them, and spill. That is for one
-   * analyst at a time, or a queue of long queries would all end up spilling together.
+   * Matches the queries of analysts who have a large query that is overdue. Others do not wait for
+   * what these claim: they run beside them, and spill.
    */
   static Predicate<ActiveQuery> ofOverdueAnalyst(Collection<ActiveQuery> runs, ClusterSpace space) {
-    Optional<String> analyst =
+    Set<String> analysts =
         runs.stream()
             .filter(run -> run.space.overdue && !isSmall(run.space, space))
-            .findFirst()
-            .map(ActiveQuery::analyst);
-    return run -> analyst.filter(run.analyst()::equals).isPresent();
+            .map(ActiveQuery::analyst)
+            .collect(Collectors.toSet());
+    return run -> analysts.contains(run.analyst());
   }
 
   /** Those that wait go in order of submission, so that smaller ones cannot starve a large one. */
@@ -81,7 +82,7 @@ final class SpaceAdmission {
             .filter(other ->
                 own.yieldedTo.contains(other.id())
                     || (other.space.running && !isSmall(other.space, space))
-                    || (other.space.waiting && other.id() < run.id()))
+                    || (other.space.waiting && other.id() < run.id() && !other.space.hasHadItsTry))
             .filter(
                 other -> other.space.running || (other.id() < run.id() && hasPriority.test(other)))
             .toList();
@@ -90,13 +91,16 @@ final class SpaceAdmission {
             .filter(hasPriority)
             .filter(other -> !other.submission.isClustering())
             .toList();
-    long disk = own.diskClaim + ahead.stream().mapToLong(other -> other.space.diskClaim).sum();
+    List<ActiveQuery> onDisk =
+        ahead.stream().filter(hasPriority.or(_ -> own.hasHadItsTry)).toList();
+    long disk = own.diskClaim + onDisk.stream().mapToLong(other -> other.space.diskClaim).sum();
     long memory = own.memoryClaim + rivals.stream().mapToLong(each -> each.space.memoryClaim).sum();
     boolean fits =
         disk <= space.workingBytes()
             && (memory <= space.memoryBytes() || rivals.isEmpty())
-            && rivals.stream().noneMatch(other -> own.yieldedTo.contains(other.id()));
-    return fits || ahead.isEmpty()
+            && (own.hasHadItsTry ? onDisk : rivals)
+                .stream().noneMatch(other -> own.yieldedTo.contains(other.id()));
+    return fits || onDisk.isEmpty()
         ? Optional.empty()
         : Optional.of(
             ("it needs about %s of disk and %s of memory on each node, and waits for %s to"
@@ -104,7 +108,7 @@ final class SpaceAdmission {
                 .formatted(
                     space.perNode(own.diskClaim),
                     space.perNode(own.memoryClaim),
-                    ahead.getLast().title()));
+                    onDisk.getLast().title()));
   }
 
   private static boolean isSmall(QuerySpace query, ClusterSpace space) {

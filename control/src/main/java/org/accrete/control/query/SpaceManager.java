@@ -21,6 +21,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.query.FairShare;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>As the fullest disk fills, four things give way in turn. First the {@link IndexCache} is
  * evicted, and next snapshots are left to expire. Then, if several large queries are running, the
  * youngest <i>yields</i>: it drops its work, and waits for the others to end. Last, if a disk still
- * refuses writes, the one large query fails. The oldest never yields, so some query always gets to
- * its end; and no partition moves.
+ * refuses writes, the one large query fails. The oldest yields only if it is overdue and holds more
+ * than its share, and then starts beside no overdue one. So some query always gets to its end; and
+ * no partition moves.
  */
 final class SpaceManager {
   private static final long PERIOD_MILLIS = 250;
@@ -74,6 +76,7 @@ final class SpaceManager {
   private final IndexCache cache;
   private final SnapshotSpace snapshots;
   private final Collection<ActiveQuery> runs;
+  private final long ledSinceMillis;
   private @Nullable ClusterSpace measured;
   private long measuredAtMillis;
   private long steppedAtMillis;
@@ -107,6 +110,7 @@ final class SpaceManager {
     this.runs = runs;
     cache = new IndexCache(workingState);
     snapshots = new SnapshotSpace(workingState);
+    ledSinceMillis = workingState.millis();
     roomAtMillis = workingState.millis();
     allLiveAtMillis = workingState.millis();
   }
@@ -180,7 +184,7 @@ final class SpaceManager {
     List<ActiveQuery> large = largeOnesOldestFirst();
     // The copies that replace a lost node's may fill the disks to the brim before a query yields.
     boolean yieldsDisk = refused || (isShort && !space.lacksNodes());
-    List<ActiveQuery> rivals = yieldsDisk ? large : rivalsForMemory(space);
+    List<ActiveQuery> rivals = yieldsDisk ? overShareLast(large, space) : rivalsForMemory(space);
     if (freed == 0 && (refused || (yieldsDisk && large.size() > 1))) {
       OptionalLong ofSnapshots = snapshots.giveWay(space);
       if (ofSnapshots.isEmpty()) {
@@ -196,6 +200,8 @@ final class SpaceManager {
       return Optional.of(verdict(clustering.get(), space, "others need the room"));
     } else if (rivals.size() > 1) {
       released(free + rivals.getLast().space.heldBytes);
+      rivals.getLast().space.hasHadItsTry |=
+          yieldsDisk && rivals.stream().anyMatch(run -> run.space.overdue);
       requeueYoungest(rivals, yieldsDisk ? "disk" : "memory");
     } else if (refused && now - roomAtMillis >= graceMillis()) {
       return culprit(large, space).map(run -> verdict(run, space, refusal.orElseThrow()));
@@ -240,11 +246,12 @@ final class SpaceManager {
     }
     query.overdue |= !query.measured && hasHadALongStage(run);
     query.measured = true;
-    query.overdue |=
+    long sinceMillis =
         stage
-            .filter(its ->
-                now - Math.max(its.startedAtMillis(), query.suspendedAtMillis) > OVERDUE_MILLIS)
-            .isPresent();
+            .map(its ->
+                Math.min(its.startedAtMillis(), Math.max(query.runningSinceMillis, ledSinceMillis)))
+            .orElse(now);
+    query.overdue |= now - Math.max(sinceMillis, query.suspendedAtMillis) > OVERDUE_MILLIS;
     query.stateBytes =
         stage
             .flatMap(running -> context.progress().apply(running.id()))
@@ -281,6 +288,15 @@ final class SpaceManager {
   private List<ActiveQuery> largeOnesOldestFirst() {
     long most = runs.stream().mapToLong(run -> run.space.heldBytes).max().orElse(0);
     return oldestFirst(run -> run.space.heldBytes > most / LARGE_DIVISOR);
+  }
+
+  /** Overdue analysts may keep two thirds of the disks between them, and more only while alone. */
+  private List<ActiveQuery> overShareLast(List<ActiveQuery> large, ClusterSpace space) {
+    Predicate<ActiveQuery> overdue = SpaceAdmission.ofOverdueAnalyst(runs, space);
+    long held = large.stream().filter(overdue).mapToLong(run -> run.space.heldBytes).sum();
+    return space.lacksNodes() || FairShare.allows(held, held, space.workingBytes())
+        ? large
+        : large.stream().sorted(Comparator.comparing(overdue::test)).toList();
   }
 
   /**

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
@@ -24,6 +25,8 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.runtime.port.StageProgress;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * What one analyst's snapshots, data sets, answers and queries leave of the disks for the others.
@@ -154,6 +157,35 @@ class DiskSharingTest extends QueryScenario {
     show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(Duration.ofHours(6).toMillis());
     assertEquals(QueryState.RUNNING, cluster.status(query).state());
+  }
+
+  @Test
+  void soDoThoseOfTwoAnalysts() {
+    submit(BOB, request(ENDLESS));
+    cluster.pass(1000);
+    submit(new Caller("cy", false), request(ENDLESS));
+    cluster.pass(1000);
+    long query = submit(ADA, request(ENDLESS));
+    showThatTwoExceedTheMemory();
+    cluster.pass(Duration.ofHours(5).toMillis());
+    assertEquals(QueryState.RUNNING, cluster.status(query).state());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "1, false"})
+  void anOverdueQueryYieldsTheDisksOnlyIfItHoldsMoreThanItsShare(long mebibytes, boolean yields) {
+    long overdue =
+        submit(BOB, request(ENDLESS + " .decl m(x: number) .output m m(x) :- n(x), !n(x + 2)."));
+    cluster.partBytes = mebibytes << 20;
+    sealWithCopies(overdue);
+    show(StageProgress.Phase.RUNNING, usage(0, 0, 200 << 20), 0, List.of());
+    cluster.pass(Duration.ofHours(3).toMillis());
+    long query = submit(ADA, request(ENDLESS));
+
+    cluster.disk = new DiskUsage(300 << 20, 1 << 20, Optional.empty());
+    cluster.pass(10_000);
+    assertEquals(yields, cluster.state().find(RunningStage.class, query).isPresent());
+    assertEquals(!yields, cluster.state().find(RunningStage.class, overdue).isPresent());
   }
 
   @Test

@@ -44,7 +44,7 @@ final class SpaceAdmissionTest {
     queries.getFirst().space.overdue = true;
     assertEquals(List.of(1L, 2L), startedIfEachMoves(2 * MEMORY));
     queries.get(1).space.overdue = true;
-    assertEquals(List.of(1L, 2L), startedIfEachMoves(2 * MEMORY));
+    assertEquals(List.of(1L, 2L, 3L), startedIfEachMoves(2 * MEMORY));
   }
 
   @Test
@@ -56,10 +56,15 @@ final class SpaceAdmissionTest {
   }
 
   @Test
-  void noQueryStartsBesideAnOverdueOneWithoutRoomOnDisk() {
+  void aQueryTriesOnceToFitOnDiskBesideAnOverdueOne() {
     startedIfEachMoves(DISK / 5);
     queries.getFirst().space.overdue = true;
-    assertEquals(List.of(1L), startedIfEachMoves(DISK / 5));
+    queries.getFirst().space.heldBytes = DISK * 4 / 5;
+    assertEquals(List.of(1L, 2L), startedIfEachMoves(DISK / 5));
+
+    queries.get(1).space.running = false;
+    queries.get(1).space.hasHadItsTry = true;
+    assertEquals(List.of(1L, 3L), startedIfEachMoves(DISK / 5));
   }
 
   private List<Long> startedIfEachMoves(long bytes) {
