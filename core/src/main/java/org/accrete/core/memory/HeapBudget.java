@@ -98,7 +98,11 @@ public final class HeapBudget {
   }
 
   private long leaseRoomBytes(long leasedBytes) {
-    long free = freeBytes();
+    // The catalogue never gives way, so a lone request may borrow what idle stages are promised.
+    long free =
+        leasedBytes > capacityBytes / 16
+            ? freeBytes()
+            : Math.min(freeBytes() + catalogueBytes, leftForStages() - stageBytes());
     return Math.min(free, Math.max(free - arrivals.bytes(), capacityBytes / 4 - leasedBytes));
   }
 

@@ -48,6 +48,13 @@ class HeapBudgetTest {
   }
 
   @Test
+  void theLargestLeaseFitsAnIdleNodeWhateverTheCatalogueTakes() {
+    HeapBudget budget = new HeapBudget(1600);
+    budget.setCatalogueBytes(1000);
+    assertTrue(budget.lease().tryResize(budget.leasableBytes()));
+  }
+
+  @Test
   void aLeaseGetsOnlyWhatStagesMessagesAndALargeCatalogueLeave() {
     HeapBudget budget = new HeapBudget(1600);
     HeapBudget.Account stage = budget.open("ada");
