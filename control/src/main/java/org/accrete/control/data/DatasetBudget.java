@@ -8,13 +8,13 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Account;
 import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.StagedRecipe;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.query.Ledger;
@@ -38,10 +38,10 @@ public final class DatasetBudget {
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
-  private final Ledger entries = new Ledger();
+  private final Ledger stored;
 
-  /** The part of that which is in open loads, and will mostly be freed when they end. */
-  private final Ledger openEntries = new Ledger();
+  /** What open loads take will mostly be freed when they end. */
+  private final Ledger open;
 
   /** With all copies. Open loads count as data sets. */
   private final Ledger datasetFiles = new Ledger();
@@ -55,6 +55,8 @@ public final class DatasetBudget {
     this.replicaTracker = replicaTracker;
     this.workingState = workingState;
     this.state = workingState.state();
+    stored = state.charges().of(Account.DATASETS);
+    open = state.charges().of(Account.OPEN_LOADS);
   }
 
   /** Refuses a load or a {@code --save-as} of an analyst whose data sets take their share. */
@@ -90,62 +92,58 @@ public final class DatasetBudget {
 
   /** Refuses for good if the analyst has used their share. Others' open loads are left out. */
   void checkShare(String analyst) {
-    if (workingState.millis() >= recountAtMillis) {
-      recount();
-    }
-    long othersOpen = openEntries.total() - openEntries.heldBy(analyst);
-    if (!entries.allows(analyst, capacityBytes() + othersOpen)) {
+    if (!FairShare.allows(
+        heldBy(analyst), stored.total() + open.heldBy(analyst), capacityBytes())) {
       throw Refusal.failed(
           ("your data sets and open loads take %d MiB of the catalogue, which is your share; drop"
                   + " some, load in fewer and larger blocks, or give the nodes more --memory")
-              .formatted(entries.heldBy(analyst) >> 20));
+              .formatted(heldBy(analyst) >> 20));
     }
   }
 
   /** Also has a load wait while all open loads together overdraw the capacity by half. */
   void checkRoomToLoad(String analyst) {
     checkShare(analyst);
-    if (!entries.allows(analyst, capacityBytes() * 3 / 2)) {
+    if (!FairShare.allows(
+        heldBy(analyst), stored.total() + open.total(), capacityBytes() * 3 / 2)) {
       throw Refusal.unavailable("other analysts' open loads fill the catalogue; try again");
     }
   }
 
-  void charge(String analyst, long bytes) {
-    entries.add(analyst, bytes);
+  private long heldBy(String analyst) {
+    return stored.heldBy(analyst) + open.heldBy(analyst);
   }
 
-  void chargeOpen(String analyst, long bytes) {
-    charge(analyst, bytes);
-    openEntries.add(analyst, bytes);
-  }
-
+  /** Adds a block's files to the analyst's share of the disks, until the next count. */
   void chargeBlock(String analyst, LoadedBlock block) {
-    chargeOpen(analyst, block.heapBytes());
     datasetFiles.add(analyst, block.part().bytes() * state.view().irreplaceableCopies());
-  }
-
-  /** Something has been dropped. */
-  void recountSoon() {
-    recountAtMillis = 0;
   }
 
   /**
    * What the sample of a table that is added to a relation may take. The relation's sample draws on
    * each table in proportion to its rows, so the 900th append needs very few.
+   *
+   * @param pendingBytes of the tables that are about to enter the data set with it
    */
-  long tableSampleBytes(String analyst, long tableRows, long relationRows) {
+  long tableSampleBytes(String analyst, long tableRows, long relationRows, long pendingBytes) {
     double proportional = 2.0 * Statistics.SAMPLE_BYTES * tableRows / Math.max(1, relationRows);
-    return Math.max(LEAST_SAMPLE_BYTES, Math.min(affordableBytes(analyst), (long) proportional));
+    return Math.max(
+        LEAST_SAMPLE_BYTES, Math.min(affordableBytes(analyst, pendingBytes), (long) proportional));
   }
 
   /** What the sample of one block of an open load may take. */
   long blockSampleBytes(String analyst) {
-    return Math.max(LEAST_SAMPLE_BYTES / 4, affordableBytes(analyst));
+    return Math.max(LEAST_SAMPLE_BYTES / 4, affordableBytes(analyst, 0));
   }
 
   /** Samples stay within a third of the capacity, and one analyst's within half of that. */
-  private long affordableBytes(String analyst) {
-    return (capacityBytes() / 3 - entries.total() - entries.heldBy(analyst)) / 8;
+  private long affordableBytes(String analyst, long pendingBytes) {
+    return (capacityBytes() / 3
+            - stored.total()
+            - open.total()
+            - heldBy(analyst)
+            - 2 * pendingBytes)
+        / 8;
   }
 
   private void recount() {
@@ -155,20 +153,9 @@ public final class DatasetBudget {
             .mapToLong(
                 node -> replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED).capacityBytes())
             .sum();
-    List.of(entries, openEntries, datasetFiles, answerFiles).forEach(Ledger::clear);
+    List.of(datasetFiles, answerFiles).forEach(Ledger::clear);
     Set<Long> counted = new HashSet<>();
-    // Tags share tables and recipes.
-    Set<Long> tables = new HashSet<>();
-    Set<Long> recipes = new HashSet<>();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
-      charge(
-          dataset.owner(),
-          state.bytesOf(dataset)
-              + dataset.tables().stream().filter(tables::add).mapToLong(state::tableBytes).sum()
-              + dataset.recipes().stream()
-                  .filter(recipes::add)
-                  .mapToLong(state::recipeBytes)
-                  .sum());
       datasetFiles.add(dataset.owner(), newFileBytes(dataset.tables(), counted));
     }
     state.all(LoadEntry.class).forEach(load -> count(load, counted));
@@ -188,12 +175,7 @@ public final class DatasetBudget {
 
   private void count(LoadEntry load, Set<Long> counted) {
     String analyst = load.caller().analyst();
-    chargeOpen(analyst, load.phase() == LoadEntry.Phase.COMMITTED ? 0 : state.bytesOf(load));
-    state
-        .all(StagedRecipe.class, load.id())
-        .forEach(each -> chargeOpen(analyst, state.bytesOf(each)));
     if (load.phase() == LoadEntry.Phase.CLOSING) {
-      chargeOpen(analyst, load.tables().stream().mapToLong(state::tableBytes).sum());
       datasetFiles.add(analyst, newFileBytes(load.tables(), counted));
     } else if (load.phase() == LoadEntry.Phase.OPEN) {
       load.tables().stream()

@@ -291,6 +291,7 @@ public final class DatasetManager {
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
     dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
     long lastAppend = dataset.lastAppend();
+    long pendingBytes = 0;
     for (Addition addition : additions) {
       RelationSchema schema = addition.schema();
       var fresh = new DatasetEntry.StoredRelation(schema, version, addition.origin());
@@ -300,8 +301,9 @@ public final class DatasetManager {
           .forEach(workingState::remove);
       DatasetEntry.StoredRelation base = addition.replaces() ? fresh : old;
       var extended =
-          extend(dataset.owner(), base, addition, version)
+          extend(dataset.owner(), base, addition, version, pendingBytes)
               .from(addition.originAfter(base.origin(), state.rows(base) > 0));
+      pendingBytes += state.tableBytes(addition.table().id());
       boolean continues = !addition.replaces() || addition.origin() == RowOrigin.SIMULATED;
       if (continues && extended.version() > old.version()) {
         lastAppend = version;
@@ -309,8 +311,6 @@ public final class DatasetManager {
       byName.put(schema.relation(), addition.key().map(extended::clusteredBy).orElse(extended));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
-    long grown = Footprint.of(simulation) - Footprint.of(dataset.simulation());
-    budget.charge(dataset.owner(), Math.max(0, grown));
     workingState.put(
         dataset
             .with(List.copyOf(byName.values()), version)
@@ -321,7 +321,11 @@ public final class DatasetManager {
 
   /** A table with no rows changes no version, so it makes nothing stale. */
   private DatasetEntry.StoredRelation extend(
-      String owner, DatasetEntry.StoredRelation old, Addition addition, long version) {
+      String owner,
+      DatasetEntry.StoredRelation old,
+      Addition addition,
+      long version,
+      long pendingBytes) {
     Table table = addition.table();
     if (!old.tables().isEmpty() && addition.loadedRows() == 0) {
       return old;
@@ -331,8 +335,7 @@ public final class DatasetManager {
     var span = new Table.Span(state.sourceOf(more.getFirst()), version, version);
     workingState.put(
         new TableDescription((table.inRuns() ? table : table.asLoaded()).spanning(span)));
-    chargeFor(owner, table.id(), more);
-    budget.charge(owner, old.tables().isEmpty() ? Footprint.of(old.schema()) : 0);
+    thinSample(owner, table.id(), more, pendingBytes);
     return old.in(List.copyOf(more)).grownBy(addition.loadedRows(), version);
   }
 
@@ -368,7 +371,6 @@ public final class DatasetManager {
     } else {
       workingState.remove(dataset);
     }
-    budget.recountSoon();
   }
 
   /** Comes before a drop; see {@link Staleness#beforeDrop}. */
@@ -424,15 +426,15 @@ public final class DatasetManager {
     return named(name).relations().stream().map(DatasetEntry.StoredRelation::schema).toList();
   }
 
-  void chargeFor(String analyst, long added, List<Long> relation) {
+  void thinSample(String analyst, long added, List<Long> relation, long pendingBytes) {
     Table table = state.table(added);
     long rows = state.rows(relation);
     Table thinned =
-        table.withSampleOf(budget.tableSampleBytes(analyst, table.statistics().rows(), rows));
+        table.withSampleOf(
+            budget.tableSampleBytes(analyst, table.statistics().rows(), rows, pendingBytes));
     if (thinned.statistics().sample().size() < table.statistics().sample().size()) {
       workingState.put(new TableDescription(thinned));
     }
-    budget.charge(analyst, state.tableBytes(added));
   }
 
   static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {

@@ -187,7 +187,6 @@ final class LoadBlocks {
   }
 
   void forget(LoadEntry load) {
-    datasets.budget().recountSoon();
     for (long table : load.tables()) {
       loadingTables.remove(table);
       state.all(LoadedBlock.class, table).forEach(workingState::remove);

@@ -78,10 +78,10 @@ record RelationChanges(WorkingState workingState, DatasetManager datasets) {
     workingState.put(after);
     for (RelationChange change : changes) {
       StoredRelation now = after.findAmongAll(change.schema().relation()).orElseThrow();
-      change.added().ifPresent(table -> datasets.chargeFor(after.owner(), table, now.tables()));
+      change.added().ifPresent(table -> datasets.thinSample(after.owner(), table, now.tables(), 0));
       change
           .removed()
-          .ifPresent(table -> datasets.chargeFor(after.owner(), table, now.allTables()));
+          .ifPresent(table -> datasets.thinSample(after.owner(), table, now.allTables(), 0));
     }
   }
 

@@ -11,13 +11,13 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Account;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TablePin;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.Hashing;
-import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.table.Part;
 
@@ -79,7 +79,7 @@ public final class RelationReads {
   /** Pins the data set as it is now. Returns what its backup is to record. */
   public BackupFacts beginBackup(Caller caller, String requestId, String name) {
     DatasetEntry dataset = datasets.named(name);
-    String pin = backupPin(caller, requestId);
+    String pin = TablePin.ofBackup(caller, requestId);
     if (state.find(TablePin.class, pin).isEmpty()) {
       checkShareOfBackups(caller);
     }
@@ -109,20 +109,24 @@ public final class RelationReads {
   }
 
   public void endBackup(Caller caller, String requestId) {
-    state.find(TablePin.class, backupPin(caller, requestId)).ifPresent(workingState::remove);
+    state
+        .find(TablePin.class, TablePin.ofBackup(caller, requestId))
+        .ifPresent(workingState::remove);
   }
 
   private void checkShareOfBackups(Caller caller) {
-    List<String> open =
-        state.all(TablePin.class).stream()
-            .map(TablePin::name)
-            .filter(name -> name.startsWith("backup "))
-            .toList();
-    long own = open.stream().filter(name -> name.startsWith(backupPin(caller, ""))).count();
-    if (!FairShare.allows(own, open.size(), MOST_BACKUPS)) {
+    List<String> owners =
+        state.all(TablePin.class).stream().flatMap(pin -> pin.analyst().stream()).toList();
+    Ledger open = Ledger.of(owners, owner -> owner, _ -> 1);
+    String analyst = caller.analyst();
+    if (!open.allows(analyst, MOST_BACKUPS)
+        || !state
+            .charges()
+            .of(Account.BACKUPS)
+            .allows(analyst, state.view().catalogueBytes() / 32)) {
       throw Refusal.unavailable(
           "%d backups have been begun and not finished, %d of them yours; try again later"
-              .formatted(open.size(), own));
+              .formatted(open.total(), open.heldBy(analyst)));
     }
   }
 
@@ -130,10 +134,6 @@ public final class RelationReads {
     boolean isUnconditional =
         state.find(TablePin.class, name).filter(TablePin::isUnconditional).isPresent();
     workingState.put(new TablePin(name, tables, workingState.millis() + millis, isUnconditional));
-  }
-
-  private static String backupPin(Caller caller, String requestId) {
-    return RequestReceipt.name("backup", caller, requestId);
   }
 
   private void renew(String name, List<Long> tables) {

@@ -55,7 +55,6 @@ final class RestoredRecipes {
       datasets.budget().checkRoomToLoad(load.caller().analyst());
       StagedRecipe staged = new StagedRecipe(restored);
       workingState.put(staged);
-      datasets.budget().chargeOpen(load.caller().analyst(), state.bytesOf(staged));
     }
   }
 

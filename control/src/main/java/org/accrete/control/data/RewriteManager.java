@@ -327,7 +327,7 @@ public final class RewriteManager {
         each ->
             each.in(replacing.apply(each.tables())).withRemoved(replacing.apply(each.removed()));
     workingState.put(new TableDescription(result.spanning(span)));
-    datasets.chargeFor(dataset.owner(), result.id(), rewritten.apply(relation).allTables());
+    datasets.thinSample(dataset.owner(), result.id(), rewritten.apply(relation).allTables(), 0);
     String name = DatasetName.parse(dataset.name()).dataset();
     for (DatasetEntry version :
         Stream.concat(state.tagsOf(name).stream(), Stream.of(datasets.named(name))).toList()) {

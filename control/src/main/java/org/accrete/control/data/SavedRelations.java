@@ -175,7 +175,6 @@ public final class SavedRelations {
 
   void keep(String dataset, Baseline baseline, Recipe recipe) {
     workingState.put(new RecipeEntry(recipe, baseline));
-    datasets.budget().charge(datasets.named(dataset).owner(), state.recipeBytes(recipe.version()));
   }
 
   void checkPermitted(Caller caller, String name) {

@@ -56,7 +56,6 @@ public record Tags(WorkingState workingState, DatasetManager datasets) {
     datasets.rememberStaleness(tagged.name(), Optional.empty());
     workingState.remove(tagged);
     workingState.put(dataset.with(dataset.relations(), workingState.issueVersion()));
-    datasets.budget().recountSoon();
     workingState.logAfterCommit(caller.analyst() + " removed " + target);
   }
 
@@ -65,6 +64,5 @@ public record Tags(WorkingState workingState, DatasetManager datasets) {
     DatasetEntry tagged = dataset.tagged(tag, version, tagging);
     workingState.put(tagged);
     workingState.put(dataset.with(dataset.relations(), version));
-    datasets.budget().charge(dataset.owner(), workingState.state().bytesOf(tagged));
   }
 }

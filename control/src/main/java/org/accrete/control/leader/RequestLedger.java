@@ -10,6 +10,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
+import org.accrete.control.state.Account;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SpentRequests;
@@ -25,14 +26,9 @@ import org.jspecify.annotations.Nullable;
  * outlives its receipt is known by its fingerprint, among the {@link SpentRequests}.
  */
 final class RequestLedger {
-  private static final long RECOUNT_MILLIS = 1_000;
-
   private final WorkingState workingState;
 
   private final Set<String> underWay = new HashSet<>();
-
-  private final Ledger bytesByAnalyst = new Ledger();
-  private long recountAtMillis;
 
   RequestLedger(WorkingState workingState) {
     this.workingState = workingState;
@@ -144,7 +140,7 @@ final class RequestLedger {
   private void succeed(Change change) {
     underWay.remove(change.receipt());
     if (change.success() == Change.Success.NEEDS_RECEIPT) {
-      keep(change.mark(new RequestReceipt(change.receipt(), 0, workingState.millis())));
+      workingState.put(change.mark(new RequestReceipt(change.receipt(), 0, workingState.millis())));
     } else {
       receiptOf(change).map(change::mark).ifPresent(workingState::put);
     }
@@ -155,20 +151,11 @@ final class RequestLedger {
     underWay.remove(change.receipt());
     if (!refusal.kind().isWorthRepeating()) {
       checkRoom(change.caller());
-      keep(
+      workingState.put(
           change.mark(
               RequestReceipt.refused(change.refusalReceipt(), refusal, workingState.millis())));
     }
     return refusal;
-  }
-
-  private void keep(RequestReceipt receipt) {
-    workingState.put(receipt);
-    charge(receipt);
-  }
-
-  private void charge(RequestReceipt receipt) {
-    bytesByAnalyst.add(receipt.analyst(), receipt.heapBytes());
   }
 
   /**
@@ -176,13 +163,7 @@ final class RequestLedger {
    * drop things. The operator, who must be able to revoke a token, may always have a share.
    */
   private void checkRoom(Caller caller) {
-    if (workingState.millis() >= recountAtMillis) {
-      recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
-      bytesByAnalyst.clear();
-      workingState.state().all(RequestReceipt.class).stream()
-          .filter(receipt -> receipt.id() == 0)
-          .forEach(this::charge);
-    }
+    Ledger bytesByAnalyst = workingState.state().charges().of(Account.RECEIPTS);
     long own = bytesByAnalyst.heldBy(caller.analyst());
     long total = caller.operator() ? own : bytesByAnalyst.total();
     if (!FairShare.allows(own, total, workingState.state().view().catalogueBytes() / 4)) {

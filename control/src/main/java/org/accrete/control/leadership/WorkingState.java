@@ -73,7 +73,7 @@ public final class WorkingState {
   private final Consumer<ControlMessage.Update> publisher;
   private final Consumer<String> log;
   private final long author;
-  private final Catalogue state = new Catalogue();
+  private final Catalogue state = Catalogue.withCharges();
   private final long inheritedMillis;
   private final ClusterClock time;
   private final Map<EntryKey, Optional<CatalogueEntry>> unsent = new LinkedHashMap<>();

@@ -142,7 +142,7 @@ public final class QueryManager implements ClusteringQueries {
                   state.count(RequestReceipt.class) / RECEIPTS_PER_MILLI,
                   RECOUNT_MILLIS,
                   LONGEST_RECOUNT_MILLIS);
-      budget.recount(queryScheduler.all());
+      budget.countPrograms(queryScheduler.all());
       budget.countKept(catalogueGc.retention()::isExpendable);
       budget.reclaim((analyst, bytes) -> catalogueGc.freeResults(analyst, bytes, budget::bytesOf));
       budget
@@ -153,7 +153,7 @@ public final class QueryManager implements ClusteringQueries {
 
   /** Whether the budget could shrink to this without deleting an answer or failing a query. */
   public boolean fitIn(long capacityBytes) {
-    budget.recount(queryScheduler.all());
+    budget.countPrograms(queryScheduler.all());
     return budget.fitsIn(capacityBytes);
   }
 

@@ -402,7 +402,8 @@ final class QueryScheduler {
     } else if (!run.space.running && budget.isAwaitingDeletion(run.analyst())) {
       run.admitted = false;
       run.waitReason =
-          "your ended queries fill your share of the coordinators; drop some, or wait a minute";
+          "your ended queries fill your share of the coordinators; drop some, or fetch the quick"
+              + " ones and wait a minute";
     } else if (!budget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
       run.admitted = false;
       run.waitReason = "other queries with large plans or many facts are running";

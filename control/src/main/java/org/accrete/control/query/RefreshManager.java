@@ -97,6 +97,7 @@ public final class RefreshManager {
         new RequestReceipt(
             RequestReceipt.name("refresh", caller, requestId), id, workingState.millis()));
     unfinished.add(id);
+    workingState.attempts().onUndo(() -> unfinished.remove(id));
     return status(id);
   }
 
@@ -108,7 +109,6 @@ public final class RefreshManager {
       if (old.caller().analyst().equals(analyst)
           && old.state().ended()
           && workingState.millis() - old.endedAtMillis() > REPORT_MILLIS) {
-        budget.charge(old, -state.bytesOf(old));
         workingState.remove(old);
       }
     }
@@ -293,7 +293,7 @@ public final class RefreshManager {
       return false;
     }
     results.checkPermitted(queued.caller(), queued.dataset());
-    putAndCharge(results.begin(queued));
+    workingState.put(results.begin(queued));
     return true;
   }
 
@@ -368,16 +368,10 @@ public final class RefreshManager {
   }
 
   private void end(RefreshEntry refresh, QueryState ending, String reason) {
-    putAndCharge(refresh.ended(ending, reason, workingState.millis()));
+    workingState.put(refresh.ended(ending, reason, workingState.millis()));
     unfinished.remove(refresh.id());
+    workingState.attempts().onUndo(() -> unfinished.add(refresh.id()));
     compiling.keySet().remove(refresh.id());
-  }
-
-  /** What it took before stays charged until the next count. */
-  private void putAndCharge(RefreshEntry next) {
-
-    workingState.put(next);
-    budget.charge(next, state.bytesOf(next));
   }
 
   private Stream<RefreshEntry> unfinishedOf(String analyst) {

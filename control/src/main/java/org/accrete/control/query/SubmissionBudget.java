@@ -2,10 +2,8 @@ package org.accrete.control.query;
 
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
@@ -13,18 +11,13 @@ import java.util.function.Predicate;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Account;
 import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.Charges;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.RefreshEntry;
-import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SealedWork;
-import org.accrete.control.state.SharedProgram;
-import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.query.Ledger;
@@ -43,10 +36,13 @@ final class SubmissionBudget {
   private static final long LEAST_SAMPLE_BYTES = 4 << 10;
 
   private final Catalogue state;
-  private final Ledger all = new Ledger();
-  private final Ledger ended = new Ledger();
-  private final Ledger endedRefreshes = new Ledger();
-  private final Map<Long, Long> bytesByQuery = new HashMap<>();
+  private final Ledger ended;
+
+  /** The compiled programs of unfinished queries, which are no entries of the catalogue. */
+  private final Ledger programs = new Ledger();
+
+  /** All that shares the capacity. */
+  private final List<Ledger> all;
 
   /** The ended queries that may not be deleted, as of the last count, and what they take. */
   private List<Long> keptQueries = List.of();
@@ -60,75 +56,27 @@ final class SubmissionBudget {
   private boolean roomIsWanted;
 
   SubmissionBudget(WorkingState workingState) {
-
     this.state = workingState.state();
+    Charges charges = state.charges();
+    ended = charges.of(Account.ENDED_QUERIES);
+    all =
+        List.of(
+            programs,
+            ended,
+            charges.of(Account.RUNNING_QUERIES),
+            charges.of(Account.REQUESTS),
+            charges.of(Account.REPORTS),
+            charges.of(Account.INPUTS));
   }
 
-  /**
-   * Counts again what each analyst's queries hold, ended or not, and their snapshots, loads,
-   * refreshes and receipts. A table that no other budget covers is charged to the first that names
-   * it.
-   */
-  void recount(Collection<ActiveQuery> unfinished) {
+  void countPrograms(Collection<ActiveQuery> unfinished) {
     roomIsWanted |= !unfinished.isEmpty();
-    all.clear();
-    ended.clear();
-    endedRefreshes.clear();
-    bytesByQuery.clear();
-    Set<Long> charged = new HashSet<>();
-    state.all(DatasetEntry.class).forEach(dataset -> charged.addAll(dataset.tables()));
-    state.all(CachedIndex.class).forEach(index -> charged.add(index.table()));
-    state.all(LoadEntry.class).stream()
-        .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
-        .forEach(load -> charged.addAll(load.tables()));
-    Set<Long> chargedPrograms = new HashSet<>();
-    for (SubmissionEntry each : state.all(SubmissionEntry.class)) {
-      String analyst = each.caller().analyst();
-      long bytes = state.queryBytes(each.query()) + newBytes(tablesOf(each.query()), charged);
-      Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, each.query());
-      bytes +=
-          outcome
-              .flatMap(QueryOutcome::sharedProgram)
-              .filter(own -> chargedPrograms.add(own.program()))
-              .map(own -> state.bytesOf(state.get(SharedProgram.class, own.program())))
-              .orElse(0L);
-      bytesByQuery.put(each.query(), bytes);
-      charge(analyst, bytes + newBytes(each.storedTables(), charged));
-      if (outcome.isPresent()) {
-        ended.add(analyst, bytes);
-      }
-    }
-    for (ArchivedQueries archive : state.all(ArchivedQueries.class)) {
-      long bytes = state.bytesOf(archive) + newBytes(archive.tables(), charged);
-      bytesByQuery.put(archive.first(), bytes);
-      charge(archive.analyst(), bytes);
-      ended.add(archive.analyst(), bytes);
-    }
-    for (SnapshotWatermark watermark : state.all(SnapshotWatermark.class)) {
-      Set<Long> unpublished = new HashSet<>(watermark.tables().values());
-      state
-          .all(PublishedSnapshot.class, watermark.query())
-          .forEach(published -> unpublished.removeAll(Set.copyOf(published.tables().values())));
-      charge(
-          state.get(SubmissionEntry.class, watermark.query()).caller().analyst(),
-          newBytes(unpublished, charged));
-    }
-    for (PublishedSnapshot each : state.all(PublishedSnapshot.class)) {
-      charge(each.analyst(), state.bytesOf(each) + newBytes(each.tables().values(), charged));
-    }
-    for (RequestReceipt receipt : state.all(RequestReceipt.class)) {
-      charge(receipt.analyst(), receipt.heapBytes());
-    }
-    for (LoadEntry load : state.all(LoadEntry.class)) {
-      charge(load.caller().analyst(), state.bytesOf(load));
-    }
-    state.all(RefreshEntry.class).forEach(refresh -> charge(refresh, state.bytesOf(refresh)));
-    unfinished.forEach(query -> charge(query.analyst(), query.compiledBytes()));
+    programs.clear();
+    unfinished.forEach(query -> programs.add(query.analyst(), query.compiledBytes()));
   }
 
-  /** As of the last count. */
   long bytesOf(long query) {
-    return bytesByQuery.getOrDefault(query, 0L);
+    return state.charges().ofQuery(query);
   }
 
   /**
@@ -146,7 +94,6 @@ final class SubmissionBudget {
     ended.forEachExcess(Math.max(room, kept.total() + capacityBytes() / 16), free);
   }
 
-  /** Follows each {@link #recount}. */
   void countKept(Predicate<QueryOutcome> isExpendable) {
     keptQueries =
         state.all(QueryOutcome.class).stream()
@@ -183,12 +130,12 @@ final class SubmissionBudget {
             each -> bytesOf(each.query()));
     state
         .all(ArchivedQueries.class)
-        .forEach(each -> kept.add(each.analyst(), bytesOf(each.first())));
+        .forEach(each -> kept.add(each.analyst(), state.charges().ofArchive(each)));
   }
 
-  /** Whether, as of the last count, this capacity would cost no answer and no running query. */
+  /** Whether this capacity would cost no answer and no running query. */
   boolean fitsIn(long capacityBytes) {
-    return ended.total() <= capacityBytes / 2 && all.total() <= capacityBytes;
+    return ended.total() <= capacityBytes / 2 && totalBytes() <= capacityBytes;
   }
 
   /** Whether the analyst's queries are ending faster than they can be deleted. None may begin. */
@@ -199,7 +146,7 @@ final class SubmissionBudget {
   /** If running queries have overdrawn the capacity, the largest of the analyst who holds most. */
   Optional<ActiveQuery> toFail(Collection<ActiveQuery> unfinished) {
     Ledger running = Ledger.of(unfinished, ActiveQuery::analyst, query -> bytesOf(query.id()));
-    if (all.total() <= capacityBytes() * 5 / 4 || running.total() <= capacityBytes() / 2) {
+    if (totalBytes() <= capacityBytes() * 5 / 4 || running.total() <= capacityBytes() / 2) {
       return Optional.empty();
     }
     return unfinished.stream()
@@ -239,24 +186,21 @@ final class SubmissionBudget {
     return Footprint.of(request) + Footprint.upTo(capacityBytes(), compiled.outputs());
   }
 
-  void charge(String analyst, long bytes) {
-    all.add(analyst, bytes);
+  private long heldBy(String analyst) {
+    return all.stream().mapToLong(ledger -> ledger.heldBy(analyst)).sum();
   }
 
-  void charge(RefreshEntry refresh, long bytes) {
-    charge(refresh.caller().analyst(), bytes);
-    if (refresh.state().ended()) {
-      endedRefreshes.add(refresh.caller().analyst(), bytes);
-    }
+  private long totalBytes() {
+    return all.stream().mapToLong(Ledger::total).sum();
   }
 
   /** The reports of an analyst's refreshes must leave room for that analyst's queries. */
   boolean hasRoomForRefresh(String analyst) {
-    return endedRefreshes.heldBy(analyst) < capacityBytes() / 32;
+    return state.charges().of(Account.REPORTS).heldBy(analyst) < capacityBytes() / 32;
   }
 
   boolean hasRoom(String analyst, long bytes) {
-    return FairShare.allows(all.heldBy(analyst) + bytes / 4, all.total() + bytes, capacityBytes());
+    return FairShare.allows(heldBy(analyst) + bytes / 4, totalBytes() + bytes, capacityBytes());
   }
 
   /**
@@ -274,7 +218,7 @@ final class SubmissionBudget {
       throw Refusal.unavailable(
           ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
                   + " wait a minute, drop some queries, or load the facts into a data set")
-              .formatted(all.heldBy(analyst) >> 20));
+              .formatted(heldBy(analyst) >> 20));
     }
   }
 
@@ -301,13 +245,6 @@ final class SubmissionBudget {
           "on nodes of this --memory, a query's program and facts may take %d MiB; load larger relations into a data set"
               .formatted(mostBytes >> 20));
     }
-  }
-
-  private Collection<Long> tablesOf(long query) {
-    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
-    return outcome.isPresent()
-        ? outcome.get().tables()
-        : state.get(SealedWork.class, query).heldTables();
   }
 
   /** What those tables take that are not charged yet, as they then are. */

@@ -64,7 +64,7 @@ final class SubmissionIntake {
               return Optional.empty();
             }
             LeaderReply reply = accept.apply(compiled);
-            budget.charge(caller.analyst(), bytes);
+            budget.countPrograms(queryScheduler.all());
             return Optional.of(reply);
           };
         });

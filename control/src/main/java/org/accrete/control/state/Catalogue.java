@@ -32,6 +32,18 @@ public final class Catalogue {
 
   private @Nullable ClusterView view;
   private long heapBytes;
+  private @Nullable Charges charges;
+
+  /** For the leader, which alone needs to know who pays for each entry. */
+  public static Catalogue withCharges() {
+    Catalogue catalogue = new Catalogue();
+    catalogue.charges = new Charges();
+    return catalogue;
+  }
+
+  public Charges charges() {
+    return Objects.requireNonNull(charges);
+  }
 
   public void apply(CatalogueEdits edits) {
     edits.removals().forEach(this::remove);
@@ -40,14 +52,23 @@ public final class Catalogue {
 
   public void put(CatalogueEntry entry) {
     EntryKey key = entry.key();
-    changing(key).put(key, entry);
     long bytes = entry.heapBytes();
-    heapBytes += bytes - Objects.requireNonNullElse(bytesByKey.put(key, bytes), 0L);
+    remove(key);
+    changing(key).put(key, entry);
+    bytesByKey.put(key, bytes);
+    heapBytes += bytes;
+    if (charges != null) {
+      charges.added(entry, bytes);
+    }
   }
 
   public void remove(EntryKey key) {
-    changing(key).remove(key);
-    heapBytes -= Objects.requireNonNullElse(bytesByKey.remove(key), 0L);
+    CatalogueEntry entry = changing(key).remove(key);
+    long bytes = Objects.requireNonNullElse(bytesByKey.remove(key), 0L);
+    heapBytes -= bytes;
+    if (charges != null && entry != null) {
+      charges.removed(entry, bytes);
+    }
   }
 
   /** What one of its entries takes on the heap. */

@@ -1,6 +1,8 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -17,8 +19,19 @@ public record TablePin(
     @Tag(3) long untilMillis,
     @Tag(4) boolean isUnconditional)
     implements CatalogueEntry {
+  private static final String BACKUP = "backup";
+
   public TablePin(String name, List<Long> tables, long untilMillis) {
     this(name, tables, untilMillis, false);
+  }
+
+  public static String ofBackup(Caller caller, String requestId) {
+    return RequestReceipt.name(BACKUP, caller, requestId);
+  }
+
+  /** Whose backup it is for. The readers of pages share their pins. */
+  public Optional<String> analyst() {
+    return name.startsWith(BACKUP + " ") ? Optional.of(name.split(" ", 3)[1]) : Optional.empty();
   }
 
   public TablePin unconditional() {
