@@ -52,7 +52,7 @@ class PlanningDefectsTest {
     private final Set<String> tried = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean armed = new AtomicBoolean();
     private volatile String place = "";
-    private volatile boolean exited;
+    private final Thread tester = Thread.currentThread();
     private int programs;
 
     public Scenario(Path root) throws Exception {
@@ -83,6 +83,8 @@ class PlanningDefectsTest {
             assertEquals("10\n", total(reach(Map.of())), place);
           }
         }
+      } catch (InterruptedException e) {
+        throw new AssertionError("the node exited for a defect in " + place, e);
       }
       for (Pass pass : Optimizer.PASSES) {
         String name = pass.getClass().getName();
@@ -95,13 +97,12 @@ class PlanningDefectsTest {
     private boolean meetsADefect(Callable<?> request) throws Exception {
       armed.set(true);
       request.call();
-      assertTrue(!exited, "the node exited for a defect in " + place);
       return !armed.getAndSet(false);
     }
 
     private void throwIfNew(String method) {
       if (method.endsWith("FatalExit.because")) {
-        exited = true;
+        tester.interrupt();
         throw new AssertionError("the node would exit");
       } else if (armed.get()) {
         String thread = Thread.currentThread().getName().split("-", -1)[0];

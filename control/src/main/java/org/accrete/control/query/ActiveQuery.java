@@ -171,10 +171,14 @@ final class ActiveQuery {
     return measuredSize;
   }
 
-  long compiledBytes() {
+  /** For within an attempt, since it walks the program. */
+  void measureProgram() {
     if (compiledBytes == 0 && compiled.state() == Future.State.SUCCESS) {
       compiledBytes = compiled.resultNow().heapBytes();
     }
+  }
+
+  long compiledBytes() {
     return compiledBytes;
   }
 }

@@ -144,6 +144,7 @@ final class QueryScheduler {
     workingState.put(QueryHistoryEntry.empty(query));
     workingState.put(SnapshotWatermark.nothing(query));
     ActiveQuery run = new ActiveQuery(submission, CompletableFuture.completedFuture(compiled));
+    run.measureProgram();
     runs.put(query, run);
     workingState
         .attempts()
@@ -203,6 +204,7 @@ final class QueryScheduler {
   }
 
   private void step(ActiveQuery run, List<ActiveQuery> queue) {
+    run.measureProgram();
     Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
     long limitMillis = QueryLimitPolicy.timeLimitMillis(run.submission, state.policy());
     if (workingState.millis() - run.submission.atMillis() > limitMillis) {
