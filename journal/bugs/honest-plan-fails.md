@@ -11,10 +11,12 @@ whatever others freed between the two measurements, which is just when a runaway
 for keeping more than the reserve (a twelfth of the heap, or 64 MiB) in three runs in a row, or for an allocation that fails three times at the same place, in a heap that otherwise has room for two reserves.
 A plan that has spent a minute on failed allocations gives up, and says that the heap is full. A greedy plan now fills the heap three times before it fails, and each stop costs two full collections.
 
-**What is left.** The JVM says what a thread has allocated, but not what it holds. So a plan that allocates less than the reserve is now never blamed for keeping it. Take one that allocates more and keeps nothing,
-while others fill the heap in each of three runs, and let go just between the two measurements. Its allocations and the live bytes are then those of a greedy plan at every moment that can be measured, so no rule
-on them can tell the two apart. Only a walk of the whole heap could. Never blaming a plan would let a greedy one stop the leader for collections again and again.
+**A third fix.** The JVM says what a thread has allocated, but not what it holds. So a plan that allocated much and kept nothing was still blamed if others filled the heap in each of three runs, and let go just between the two measurements.
+This entry said that no rule could tell it from a greedy plan. One can, by looking at *when* the heap grew. In its last run, a suspect's heap is measured whenever its allocations have doubled,
+and it is blamed only for growth that matches its own allocations in the same interval. That costs a few more full collections, in a run that has been stopped twice.
+
+**What is left.** Others would have to fill the heap in step with the plan's allocations, and also let go between the two measurements three times. Only a walk of the whole heap could rule that out.
 
 **Test.** `PlanningPoolTest`: `aPlanIsNotBlamedForWhatOthersFreeAsItStops`, `aPlanWaitsForRoomInAHeapThatOthersHaveFilled`, `aPlanOutlastsOthersWhoExhaustTheHeapAgainAndAgain`,
 `aSmallPlanEndsInAHeapThatOthersKeepNearlyFull`, `aPlanWhoseAllocationAlwaysFailsIsBlamed`, `aPlanThatAllocatesLittleIsNeverBlamed`, and those of [the first fix](plan-fails-beside-a-greedy-one.md).
-`aPlanThatKeepsLittleOfWhatItAllocatesIsNeverBlamed` plays what is left, and is expected to fail.
+`aPlanThatKeepsLittleOfWhatItAllocatesIsNeverBlamed` shows the third.

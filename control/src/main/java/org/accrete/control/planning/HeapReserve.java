@@ -16,7 +16,8 @@ import java.util.function.BooleanSupplier;
  * the reserve is the warning, and its bytes let the node go on until the plan has stopped.
  *
  * <p>Anybody may have filled the heap. What the plan kept is the difference between the live bytes
- * before and after its stack unwinds, but no more than its thread has allocated.
+ * before and after its stack unwinds, but no more than its thread has allocated. Before a plan is
+ * blamed, the heap must also have grown just when the plan allocated.
  */
 final class HeapReserve {
   private static final int BYTES = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
@@ -44,6 +45,36 @@ final class HeapReserve {
     private long allocatedBefore = allocatedBytes();
     private boolean begun;
     private long bytesWithPlan;
+    private boolean follows;
+    private long sampledOwnBytes;
+    private long sampledLiveBytes;
+
+    /** By how much the heap has grown while the plan allocated as much. */
+    private long grownBytes;
+
+    /**
+     * For each check of a run that may be the last. Whenever the plan's allocations have doubled,
+     * sees whether the heap has grown with them, until that is beyond doubt.
+     */
+    void followGrowth() {
+      if (!follows) {
+        follows = true;
+        sampledLiveBytes = liveBytesBesideTheReserve();
+      } else if (grownBytes <= BYTES && ownBytes() > Math.max(BYTES, 2 * sampledOwnBytes)) {
+        sample(liveBytesBesideTheReserve());
+      }
+    }
+
+    private void sample(long liveBytes) {
+      long own = ownBytes();
+      grownBytes += Math.max(0, Math.min(liveBytes - sampledLiveBytes, own - sampledOwnBytes));
+      sampledOwnBytes = own;
+      sampledLiveBytes = liveBytes;
+    }
+
+    private long ownBytes() {
+      return allocatedBytes() - allocatedBefore;
+    }
 
     /** As {@link HeapReserve#watch}. The reserve that it may allocate is not the plan's. */
     BooleanSupplier watch() {
@@ -63,7 +94,8 @@ final class HeapReserve {
     }
 
     boolean planKeptMoreThanTheReserve() {
-      return allocatedBytes() - allocatedBefore > BYTES && bytesWithPlan - liveBytes() > BYTES;
+      sample(bytesWithPlan);
+      return grownBytes > BYTES && bytesWithPlan - liveBytes() > BYTES;
     }
 
     void close() {
@@ -71,6 +103,10 @@ final class HeapReserve {
         measuring.unlock();
       }
     }
+  }
+
+  private synchronized long liveBytesBesideTheReserve() {
+    return liveBytes() - (reserve.refersTo(null) ? 0 : BYTES);
   }
 
   /** Whether a plan that keeps no more than the reserve would fit now. */

@@ -242,6 +242,9 @@ public final class PlanningPool {
     private void check(HeapReserve.Measurement kept) {
       checks.increment();
       checksInRun++;
+      if (greedyRunsInARow == RUNS_TO_BLAME - 1) {
+        kept.followGrowth();
+      }
       long now = scheduler.nanos();
       usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
       checkedAtNanos = now;

@@ -23,7 +23,6 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.query.Cancellation;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -160,10 +159,7 @@ class PlanningPoolTest implements Scheduler {
   void aPlanThatKeepsLittleOfWhatItAllocatesIsNeverBlamed()
       throws IOException, InterruptedException {
     String output = runWithASmallHeap(PlanInStepWithOthers.class, "-Dgarbage=20");
-    ExpectedFailure.of(
-        "bugs/honest-plan-fails.md",
-        "the plan gave -1",
-        () -> assertTrue(output.contains("the plan gave 1"), output));
+    assertTrue(output.contains("the plan gave 1"), output);
   }
 
   @Test
