@@ -179,6 +179,6 @@ class ClusterCreationTest {
   }
 
   private static String marker(long cluster) {
-    return "format-7.cluster-" + HistoryPosition.format(cluster);
+    return "format-8.cluster-" + HistoryPosition.format(cluster);
   }
 }

@@ -94,7 +94,7 @@ class ReleaseTest {
       Shell client = shell.with("ACCRETE_CLUSTER", address);
       client.until("cluster status", now -> now.get("ready").asBoolean());
       assertEquals(
-          "format-7\n",
+          "format-8\n",
           shell.script("find data -name 'format-*' | grep -o 'format-[0-9]*' | sort -u").out());
       client.json("query read.dl -D early --dataset kept");
       assertEquals(shell.sortedLines("expected/road.csv"), shell.sortedLines("early/road.csv"));
