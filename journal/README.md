@@ -156,6 +156,31 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [a backup with many tags could not be restored](bugs/backup-of-many-tags-is-refused.md) | fixed |
+| [busy nodes kept a sick one from being tested](bugs/busy-nodes-hide-a-sick-one.md) | fixed |
+| [a restored copy was refreshed from its original](bugs/comment-hides-a-data-sets-name.md) | fixed |
+| [a library program in a component took another run's snapshots](bugs/component-reads-another-runs-snapshots.md) | fixed |
+| [components over refreshed links could not be planned](bugs/components-of-refreshed-links.md) | fixed |
+| [five small faults of the console](bugs/console-drafts-and-frozen-nodes.md) | fixed |
+| [some entries of the catalogue were charged twice, and others to nobody](bugs/entries-charged-twice-or-never.md) | fixed |
+| [a hash table grew in one step](bugs/hash-tables-grow-in-one-step.md) | fixed |
+| [`job --dir` took over a project's folder](bugs/job-takes-a-projects-folder.md) | fixed |
+| [on a small node, a query with a large program never gave its status](bugs/large-program-never-gets-its-status.md) | fixed |
+| [the budget for a crash had no slack](bugs/no-slack-in-the-minute.md) | fixed |
+| [a misspelt option of a stored input was ignored](bugs/options-of-stored-inputs.md) | fixed |
+| [a pragma could turn the checks for errors off](bugs/pragma-disables-error-checks.md) | fixed |
+| [a pre-empted job failed, and was not queued again](bugs/preempted-job-is-not-requeued.md) | fixed |
+| [a repeated submission of a dropped query got a 503 for good](bugs/repeat-gets-503-for-good.md) | fixed |
+| [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | partly fixed |
+| [`job --requeue` was accepted where Slurm would not requeue](bugs/requeue-fails-late.md) | fixed |
+| [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | fixed |
+| [a sick node that could not be spared called itself ready](bugs/sick-node-called-ready.md) | fixed |
+| [a link that was slow between two nodes held every query back](bugs/slow-link-of-two.md) | fixed |
+| [a user's defaults for `srun` reached the nodes](bugs/srun-defaults-reach-the-nodes.md) | fixed |
+| [a cut-off node gave metrics to a revoked token, and the operator's could not be revoked](bugs/tokens-that-outlive-a-revocation.md) | fixed |
+| [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | partly fixed |
+| [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | partly fixed |
+| [what one crash costs each kind of long stage](runs/cost-of-one-crash.md) | a record |
 | [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | open |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
