@@ -124,7 +124,8 @@ final class StateDispatcher {
     return admitted
         && (reported == null
             || reported.reportVersion() != view.epoch().reportVersion()
-            || !reported.unavailable().containsAll(reported.lacking()));
+            || !reported.unavailable().containsAll(reported.lacking())
+            || !reported.unavailable().containsAll(reported.fetchingCold()));
   }
 
   void step() {
@@ -197,8 +198,8 @@ final class StateDispatcher {
             .ifPresent(stage -> uncheckpointed.put(held.partition(), stage));
       }
     }
-    Set<Long> unavailable = new TreeSet<>();
-    holdings.unavailable().forEach(part -> unavailable.add(part.table()));
+    Set<Integer> repairing = new TreeSet<>(partial);
+    repairing.removeAll(holdings.repairedPartitions());
     long serial = reported == null ? 0 : reported.serial();
     FileReport report =
         new FileReport(
@@ -206,8 +207,10 @@ final class StateDispatcher {
             view.epoch().reportVersion(),
             serial,
             partial,
+            repairing,
             new TreeSet<>(holdings.incompleteTables()),
-            unavailable,
+            new TreeSet<>(holdings.fetchingCold()),
+            List.copyOf(holdings.unavailable()),
             uncheckpointed,
             holdings.disk(),
             reported == null ? Map.of() : reported.usageOfLoads());

@@ -61,7 +61,13 @@ final class StorageAgent implements Agent {
   private volatile boolean stagesAreRunning;
   private volatile ReplicaReport report =
       new ReplicaReport(
-          Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), DiskUsage.UNLIMITED);
+          Manifest.UNKNOWN.version(),
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          Set.of(),
+          DiskUsage.UNLIMITED);
 
   StorageAgent(
       StorageIo io,
@@ -111,12 +117,16 @@ final class StorageAgent implements Agent {
         gc.dropCheckpointedRuns();
       }
 
+      Set<Part> lost = fetcher.unavailable();
+      Set<Integer> whole = repair.wholeBut(Set.of());
       report =
           new ReplicaReport(
               view.manifest().version(),
-              repair.whole(),
+              whole,
+              lost.isEmpty() ? whole : repair.wholeBut(lost),
               repair.lacking(),
-              fetcher.unavailable(),
+              repair.fetchingCold(),
+              lost,
               monitor.usage());
     }
     return events;

@@ -19,6 +19,7 @@ import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
@@ -123,6 +124,7 @@ public final class CatalogueGc {
         .filter(table -> !wanted.contains(table))
         .forEach(workingState::removeTable);
     state.all(RunningStage.class).forEach(stage -> stage.openTables().forEach(wanted::add));
+    state.all(OpenAnswerTable.class).forEach(open -> wanted.add(open.table()));
     removeIf(IrreplaceableTable.class, mark -> !wanted.contains(mark.table()));
   }
 

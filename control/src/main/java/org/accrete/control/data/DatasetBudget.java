@@ -162,13 +162,14 @@ public final class DatasetBudget {
     for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
       answerFiles.add(
           state.get(SubmissionEntry.class, outcome.query()).caller().analyst(),
-          outcome.slices().mapToLong(slice -> slice.extent().bytes()).sum() * state.view().copies()
+          outcome.slices().mapToLong(slice -> slice.extent().bytes()).sum()
+                  * state.view().irreplaceableCopies()
               + newFileBytes(outcome.answers().values(), counted));
     }
     for (ArchivedQueries archive : state.all(ArchivedQueries.class)) {
       answerFiles.add(
           archive.analyst(),
-          archive.records().part().bytes() * state.view().copies()
+          archive.records().part().bytes() * state.view().irreplaceableCopies()
               + newFileBytes(archive.stagedTables(), counted));
     }
   }

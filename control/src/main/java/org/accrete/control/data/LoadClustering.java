@@ -1,7 +1,6 @@
 package org.accrete.control.data;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ import org.accrete.core.table.Part;
 record LoadClustering(
     WorkingState workingState,
     ReplicaTracker replicaTracker,
+    LastCopies lastCopies,
     Clusterings clusterings,
     Removals removals,
     long unclusteredRows) {
@@ -109,19 +109,11 @@ record LoadClustering(
     return clusterings.isRunning(load.query());
   }
 
-  /**
-   * Rows that stay must not go from three copies to two. But the last copy is not waited for if
-   * lost data or a full disk keeps the copies from ever being complete.
-   */
   boolean awaitsLastCopy(LoadEntry load) {
-    Collection<Long> rewritten = clusterings.answers(load.query()).values();
-    return !load.request().removedSnapshots().isEmpty()
-        && !rewritten.isEmpty()
-        && replicaTracker.unavailable().isEmpty()
-        && replicaTracker.nodeWithoutRoom().isEmpty()
-        && replicaTracker.diskFault().isEmpty()
-        && (!rewritten.stream().allMatch(workingState.state()::isIrreplaceable)
-            || replicaTracker.underReplicated() > 0);
+    return load.phase() == LoadEntry.Phase.CLOSING
+        && !isRunning(load)
+        && failure(load).isEmpty()
+        && lastCopies.areUnderWay(finalTables(load));
   }
 
   /**

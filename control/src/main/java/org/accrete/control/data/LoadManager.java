@@ -32,7 +32,8 @@ import org.accrete.core.usage.ResourceUsage;
 /**
  * Takes loads from their start to their commit. {@link LoadBlocks} collects the rows, and {@link
  * LoadClustering} gives them their layout. A load is acknowledged only after its tables are
- * committed and, in a later report version, two live hosts have vouched for each part.
+ * committed and, in a later report version, two live hosts have vouched for each part. It also
+ * waits for the {@link LastCopies}.
  */
 public final class LoadManager {
   private static final int MOST_OPEN_LOADS = 256;
@@ -78,6 +79,7 @@ public final class LoadManager {
         new LoadClustering(
             workingState,
             replicaTracker,
+            new LastCopies(workingState, replicaTracker),
             new Clusterings(state, queries, catalogueGc),
             removals,
             thresholds.unclusteredRows());
@@ -104,8 +106,13 @@ public final class LoadManager {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
     LoadClustering.check(request);
+    long heldUntilMillis = workingState.millis() + TIMEOUT_MILLIS / 2;
     DeferredReply begun =
-        () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
+        () ->
+            rebalancer.prepare()
+                    && (!rebalancer.holdsNewWork() || workingState.millis() > heldUntilMillis)
+                ? Optional.of(open(caller, request))
+                : Optional.empty();
     return begun.within(
         workingState, TIMEOUT_MILLIS, () -> unavailable("the cluster is still forming"));
   }
@@ -324,7 +331,7 @@ public final class LoadManager {
   private LeaderReply whyUnsafe(LoadEntry load) {
     if ((clustering.isRunning(load) || clustering.awaitsLastCopy(load))
         && !clustering.hasLostBothCopies(load)) {
-      return unavailable("the rows are still being clustered; repeat the commit");
+      return unavailable("the rows are still being clustered or copied; repeat the commit");
     } else if (clustering.awaitsRewrite(load) && !clustering.hasLostBothCopies(load)) {
       return unavailable(
           "a relation that has lost rows in a refresh must first be rewritten, which needs room on"

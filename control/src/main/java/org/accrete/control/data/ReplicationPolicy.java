@@ -4,26 +4,30 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 
 /**
- * Decides which tables need more than two copies: those that a data set names, and those that a
- * load is about to add to one. Any other table can be computed again.
+ * Decides which tables need more than two copies: those of data sets and answers, and those that a
+ * load is about to add. Any other table is computed again if it is lost.
  */
 public final class ReplicationPolicy {
   private static final int MOST_NAMED = 20;
@@ -32,6 +36,7 @@ public final class ReplicationPolicy {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private long markedVersion = -1;
+  private long markedEpoch = -1;
 
   public ReplicationPolicy(WorkingState workingState, ReplicaTracker replicaTracker) {
     this.replicaTracker = replicaTracker;
@@ -44,10 +49,7 @@ public final class ReplicationPolicy {
     for (LoadEntry load : state.all(LoadEntry.class)) {
       if (load.phase() == LoadEntry.Phase.CLOSING && !load.replacesBlocks()) {
         mark(load.tables());
-      } else if (!load.request().removedSnapshots().isEmpty()) {
-        // Its commit waits for the cold replicas, whose reports count only from a mark on a sealed
-        // table.
-        markAnswers(load.query());
+
       } else if (load.phase() == LoadEntry.Phase.CLOSING) {
         state
             .find(RunningStage.class, load.query())
@@ -60,6 +62,12 @@ public final class ReplicationPolicy {
         mark(List.of(rewrite.id()));
       }
       markAnswers(rewrite.query());
+    }
+    state.all(OpenAnswerTable.class).forEach(open -> mark(List.of(open.table())));
+    if (markedEpoch != state.epoch().number()) {
+      // Earlier releases marked no answers, and neither does a cluster that has no cold replicas.
+      markedEpoch = state.epoch().number();
+      mark(List.copyOf(state.answerTables()));
     }
     if (markedVersion != state.counters().lastVersion()) {
       markedVersion = state.counters().lastVersion();
@@ -139,14 +147,26 @@ public final class ReplicationPolicy {
                 + " lacks copies, and its disk is nearly full; drop data sets or add nodes");
   }
 
-  /** An answer has only two copies, and is kept in case one of them returns. */
+  /** An answer is kept in case one of its holders returns. */
   private Optional<String> lostAnswers() {
-    Set<Long> lost = replicaTracker.unavailable();
-    List<String> queries =
-        state.all(QueryOutcome.class).stream()
-            .filter(outcome -> outcome.tables().stream().anyMatch(lost::contains))
-            .map(outcome -> Long.toString(outcome.query()))
-            .toList();
+    Set<Part> parts = replicaTracker.lostParts();
+    Set<Long> tables = replicaTracker.lastReportedUnavailable();
+    Set<Long> lost = new TreeSet<>();
+    for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
+      if (outcome.slices().anyMatch(slice -> parts.contains(slice.part()))
+          || !Collections.disjoint(tables, outcome.answers().values())) {
+        lost.add(outcome.query());
+      }
+    }
+    for (ArchivedQueries archive : state.all(ArchivedQueries.class)) {
+      if (parts.contains(archive.records().part())) {
+        archive.queries().forEach(lost::add);
+      }
+      archive.staged().stream()
+          .filter(each -> tables.contains(each.table()))
+          .forEach(each -> lost.add(each.query()));
+    }
+    List<String> queries = lost.stream().map(String::valueOf).toList();
     return queries.isEmpty()
         ? Optional.empty()
         : Optional.of(

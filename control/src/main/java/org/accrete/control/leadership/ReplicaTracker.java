@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
@@ -35,7 +36,7 @@ public final class ReplicaTracker {
   public void record(FileReport report) {
     reports.put(report.node(), report);
 
-    if (!isCurrent(report) || report.unavailable().isEmpty()) {
+    if (!isCurrent(report) || report.lost().isEmpty()) {
       unavailableByNode.remove(report.node());
     } else {
       unavailableByNode.put(report.node(), report.unavailable());
@@ -84,9 +85,33 @@ public final class ReplicaTracker {
         report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
   }
 
-  /** Whether the node has every part of the partition that it should. */
+  /**
+   * Whether the node has its parts of the partition, but for lost ones of data sets and answers.
+   */
   public boolean isWhole(NodeId node, int partition) {
-    return hasReported(node, report -> !report.partial().contains(partition));
+    return hasReported(node, report -> !report.repairing().contains(partition));
+  }
+
+  /**
+   * Whether a healthy cold replica may be fetching a table that it knows from this report version.
+   */
+  public boolean isFetchedCold(long table, long sinceVersion) {
+    return replicaSetsOf(table)
+        .flatMap(each -> each.cold().stream())
+        .filter(state.view()::isWell)
+        .map(reports::get)
+        .anyMatch(report ->
+            report == null
+                || report.reportVersion() < sinceVersion
+                || (report.fetchingCold().contains(table)
+                    && !report.unavailable().contains(table)));
+  }
+
+  /** The parts that are on no live node, by each node's last report. */
+  public Set<Part> lostParts() {
+    return reports.values().stream()
+        .flatMap(report -> report.lost().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Whether every part of the table would survive the loss of a host, or of a rack. */

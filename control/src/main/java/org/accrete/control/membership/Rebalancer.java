@@ -19,6 +19,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 
@@ -31,6 +32,8 @@ public final class Rebalancer {
   /** Members that have not changed for this long are not in the middle of starting. */
   private static final long STEADY_MILLIS = 5_000;
 
+  private static final long PAUSE_CHECK_MILLIS = 50;
+
   private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -39,6 +42,9 @@ public final class Rebalancer {
   private final FullDiskExclusions fullDisks;
   private final HandoverScheduler handovers;
   private final CheckpointSearch checkpointSearch;
+  private final RepartitioningPause pause = new RepartitioningPause();
+  private long pauseCheckedAtMillis;
+  private boolean awaitsIdleMoment;
   private boolean repartitioning;
   private long sizeCheckedAtMillis;
   private List<Member> placedFor = List.of();
@@ -86,12 +92,32 @@ public final class Rebalancer {
     handovers.jumpTo(Placement.fresh(partitions, placedFor));
   }
 
+  private boolean mayRepartition() {
+    return context.partitions() == 0
+        && fixed().isEmpty()
+        && !Repartitioning.isDraining(state.view());
+  }
+
+  /** Whether new loads should wait a little, so that the cluster can repartition. */
+  public boolean holdsNewWork() {
+    return pause.isOn();
+  }
+
+  /** The same for a query. Those of a load or a refresh are part of older work. */
+  public boolean holds(SubmissionEntry query) {
+    return pause.isOn()
+        && !query.isClustering()
+        && query.target().refreshed().isEmpty()
+        && !Repartitioning.hasBegun(query.query(), state);
+  }
+
   /** Does nothing unless the cluster is idle and has every copy. */
   private void repartition() {
-    if (context.partitions() == 0
-        && fixed().isEmpty()
-        && Repartitioning.isPossible(state)
+    if (mayRepartition()
+        && Repartitioning.begunWork(state).isEmpty()
         && replicaTracker.underReplicated() == 0) {
+      awaitsIdleMoment = false;
+      pause.end();
       int before = state.view().placement().size();
       Repartitioning.forgetRoutes(workingState);
       placeAfresh();
@@ -117,11 +143,29 @@ public final class Rebalancer {
         // The cluster was made by a release that did not record the choice.
         workingState.put(new FixedPartitions(partitions));
       }
-      if (partitions > 0
-          && (Repartitioning.areTooFew(partitions, live)
-              || Repartitioning.areTooMany(partitions, live))) {
+      boolean isMisfit =
+          partitions > 0
+              && (Repartitioning.areTooFew(partitions, live)
+                  || Repartitioning.areTooMany(partitions, live));
+      awaitsIdleMoment = isMisfit && mayRepartition();
+      if (isMisfit) {
         repartition();
       }
+    }
+    if (now - pauseCheckedAtMillis >= PAUSE_CHECK_MILLIS) {
+      pauseCheckedAtMillis = now;
+      followPause(now);
+    }
+  }
+
+  private void followPause(long now) {
+    if (awaitsIdleMoment && now - handovers.targetChosenAtMillis() >= STEADY_MILLIS) {
+      pause.follow(Repartitioning.begunWork(state), replicaTracker.underReplicated() == 0, now);
+      if (pause.isOn()) {
+        repartition();
+      }
+    } else {
+      pause.end();
     }
   }
 

@@ -1,10 +1,14 @@
 package org.accrete.control.membership;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.placement.Placement;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.RefreshEntry;
@@ -41,16 +45,26 @@ final class Repartitioning {
     return partitions > MOST_EXCESS * Placement.partitionsFor(live);
   }
 
-  /** Whether no query, load, refresh or drain has begun anything that depends on the number. */
-  static boolean isPossible(Catalogue state) {
-    return state.count(RunningStage.class) == 0
-        && state.all(SealedWork.class).stream().allMatch(work -> work.heldTables().isEmpty())
-        && state.all(RefreshEntry.class).stream().allMatch(refresh -> refresh.work().isEmpty())
-        && state.all(LoadEntry.class).stream()
-            .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED)
-        && state.view().live().stream()
-            .filter(Member::draining)
-            .noneMatch(member -> state.view().holdsAnyPartition(member.id()));
+  /** The queries, loads and refreshes that have begun something that depends on the number. */
+  static List<EntryKey> begunWork(Catalogue state) {
+    return Stream.of(
+            state.all(SealedWork.class).stream().filter(work -> hasBegun(work.query(), state)),
+            state.all(RefreshEntry.class).stream().filter(refresh -> !refresh.work().isEmpty()),
+            state.all(LoadEntry.class).stream()
+                .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED))
+        .flatMap(entries -> entries.map(CatalogueEntry::key))
+        .toList();
+  }
+
+  static boolean hasBegun(long query, Catalogue state) {
+    return state.find(RunningStage.class, query).isPresent()
+        || !state.get(SealedWork.class, query).heldTables().isEmpty();
+  }
+
+  static boolean isDraining(ClusterView view) {
+    return view.live().stream()
+        .filter(Member::draining)
+        .anyMatch(member -> view.holdsAnyPartition(member.id()));
   }
 
   /** Must be committed together with the new placement. */

@@ -1,9 +1,13 @@
 package org.accrete.control.message;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.table.Part;
 import org.accrete.core.usage.ResourceUsage;
 
 /**
@@ -12,8 +16,10 @@ import org.accrete.core.usage.ResourceUsage;
  *
  * @param serial orders one node's reports
  * @param partial partitions placed on it, in any role, of which it lacks some part
+ * @param repairing those of them that lack more than lost parts of data sets and answers
  * @param lacking the tables of which it lacks a part as an owner or a backup
- * @param unavailable those of the tables of which no live node has that part
+ * @param fetchingCold the tables that it is fetching as a cold replica
+ * @param lost the parts that it needs, and that no live node has
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over
  * @param usageOfLoads what each load that is being counted has cost this node
@@ -23,14 +29,31 @@ public record FileReport(
     long reportVersion,
     long serial,
     Set<Integer> partial,
+    Set<Integer> repairing,
     Set<Long> lacking,
-    Set<Long> unavailable,
+    Set<Long> fetchingCold,
+    List<Part> lost,
     Map<Integer, Long> uncheckpointed,
     DiskUsage disk,
     Map<Long, ResourceUsage> usageOfLoads) {
 
   public FileReport numbered(long next, Map<Long, ResourceUsage> usage) {
     return new FileReport(
-        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, disk, usage);
+        node,
+        reportVersion,
+        next,
+        partial,
+        repairing,
+        lacking,
+        fetchingCold,
+        lost,
+        uncheckpointed,
+        disk,
+        usage);
+  }
+
+  /** The tables of the lost parts. */
+  public Set<Long> unavailable() {
+    return lost.stream().map(Part::table).collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -17,6 +17,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.data.LastCopies;
 import org.accrete.control.data.StoredInputs;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -58,6 +59,7 @@ final class QueryScheduler {
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
+  private final LastCopies lastCopies;
   private final Rebalancer rebalancer;
   private final StageLifecycle stages;
   private final HistoryRecorder historyRecorder;
@@ -82,6 +84,7 @@ final class QueryScheduler {
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
+    lastCopies = new LastCopies(workingState, replicaTracker);
     this.rebalancer = rebalancer;
     this.stages = stages;
     this.historyRecorder = historyRecorder;
@@ -338,6 +341,8 @@ final class QueryScheduler {
       stop(run, QueryState.FAILED, "the query could not be planned: " + problem);
     } else if (!rebalancer.prepare()) {
       run.waitReason = FORMING;
+    } else if (rebalancer.holds(run.submission)) {
+      waitItsTurn(run, "the cluster is about to change its number of partitions");
     } else if (awaited.isDone() && (pendingPlan == null || isStale(pendingPlan))) {
       CompiledQuery compiled = run.compiled.resultNow();
       PlanningContext planningContext =
@@ -451,13 +456,17 @@ final class QueryScheduler {
 
   private void complete(ActiveQuery run, NextAction.Done done) {
     stages.requireCopies(done.tables());
-    if (done.tables().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
+    // A load or a rewrite waits for those of its own query.
+    boolean awaitsLastCopy =
+        !run.submission.isClustering() && lastCopies.areUnderWay(Table.segmentsOf(done.tables()));
+    if (!awaitsLastCopy
+        && done.tables().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
       smallQueries.learnFrom(run);
       finisher.complete(run, done);
       remove(run);
     } else {
       run.waitReason =
-          replicaTracker.diskFault().orElse("the answer is being copied to a second host");
+          replicaTracker.diskFault().orElse("the answer is being copied to other hosts");
     }
   }
 }

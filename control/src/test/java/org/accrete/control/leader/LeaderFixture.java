@@ -52,6 +52,7 @@ import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
@@ -110,6 +111,9 @@ final class LeaderFixture implements Consensus {
 
   /** Whether the nodes report that they lack parts of the partitions that they keep cold. */
   boolean coldReplicasLag;
+
+  /** Whether they are fetching what they lack, or have put that off. */
+  boolean coldReplicasFetch;
 
   /** What every node says of its disk. */
   DiskUsage disk = DiskUsage.UNLIMITED;
@@ -554,6 +558,11 @@ final class LeaderFixture implements Consensus {
     Set<Integer> partial = lacking.isEmpty() && unavailable.isEmpty() ? Set.of() : this.partial;
     Set<Long> all = new TreeSet<>(lacking);
     all.addAll(unavailable);
+    Set<Integer> repairing =
+        lacking.isEmpty() && unavailable.stream().allMatch(state()::isIrreplaceable)
+            ? Set.of()
+            : partial;
+    List<Part> lost = unavailable.stream().map(this::lostPartOf).toList();
     for (NodeId node : up.keySet()) {
       leader.report(
           new FileReport(
@@ -561,12 +570,26 @@ final class LeaderFixture implements Consensus {
               reportVersion,
               ++serial,
               coldReplicasLag ? coldPartitionsOf(node) : partial,
+              coldReplicasLag ? coldPartitionsOf(node) : repairing,
               all,
-              Set.copyOf(unavailable),
+              coldReplicasFetch
+                  ? state().all(TableParts.class).stream()
+                      .map(TableParts::table)
+                      .collect(Collectors.toSet())
+                  : Set.of(),
+              lost,
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
               unusualDisks.getOrDefault(node, disk),
               Map.of()));
     }
+  }
+
+  private Part lostPartOf(long table) {
+    return state().find(TableParts.class, table).stream()
+        .flatMap(found -> found.parts().stream())
+        .filter(part -> partial.contains(part.partition()))
+        .findFirst()
+        .orElse(new Part(table, 0, 0, 0, 0, 0));
   }
 }

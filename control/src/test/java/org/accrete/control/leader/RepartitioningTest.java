@@ -27,6 +27,7 @@ import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,33 @@ class RepartitioningTest extends QueryScenario {
     cluster.replaceLeader();
     cluster.pass(20_000);
     assertEquals(4, cluster.state().view().placement().size());
+  }
+
+  @Test
+  void aClusterThatIsNeverIdleRepartitionsToo() {
+    long running = beginWithTooFewPartitions();
+    for (int turn = 0; turn < 40 && cluster.state().view().placement().size() == 4; turn++) {
+      long next = submit(ADA, request(REACH));
+      cluster.pass(1_000);
+      assertEquals(QueryState.COMPLETE, finish(running).state());
+      running = next;
+    }
+    assertNotEquals(4, cluster.state().view().placement().size());
+  }
+
+  @Test
+  void noQueryWaitsForALongOneSoThatTheClusterCanRepartition() {
+    beginWithTooFewPartitions();
+    cluster.pass(600_000);
+    assertEquals(QueryState.COMPLETE, finish(submit(ADA, request(REACH))).state());
+  }
+
+  private long beginWithTooFewPartitions() {
+    long running = submit(ADA, request(REACH));
+    outputStage(running);
+    cluster.partitions = 0;
+    takeOverAfter(List.of(), List.of(new FixedPartitions(4).key()));
+    return running;
   }
 
   @Test

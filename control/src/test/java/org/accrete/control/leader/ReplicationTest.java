@@ -3,12 +3,14 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.QueryRequest;
@@ -23,7 +25,6 @@ import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which tables get a third copy, and what the status says until they have it. */
 class ReplicationTest extends QueryScenario {
   @Test
-  void loadedAndSavedTablesAreIrreplaceableAndNoOthers() {
+  void dataSetsAndAnswersAreIrreplaceableAndNoOtherTables() {
     finish(submit(ADA, request(REACH)));
     long reportVersion = cluster.state().epoch().reportVersion();
     finish(submit(ADA, saving()));
@@ -56,7 +57,29 @@ class ReplicationTest extends QueryScenario {
   }
 
   @Test
-  void loadsAndSavesAreAcknowledgedAtTwoCopiesButTheStatusWaitsForThree() {
+  void loadsSavesAndAnswersWaitForAThirdCopyThatIsUnderWay() {
+    cluster.coldReplicasLag = true;
+    cluster.coldReplicasFetch = true;
+    long load = cluster.beginLoad("more", false);
+    cluster.putBlock(load, 0, 1_000);
+    var commit = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
+    List<Long> queries = List.of(submit(ADA, saving()), submit(ADA, request(REACH)));
+    while (cluster.state().count(RunningStage.class) > 0) {
+      seal(cluster.state().all(RunningStage.class).getFirst());
+      cluster.pass(100);
+    }
+    cluster.pass(5_000);
+    assertEquals(Optional.empty(), commit.get());
+    queries.forEach(query -> assertFalse(cluster.status(query).state().ended()));
+
+    cluster.coldReplicasFetch = false;
+    cluster.pass(100);
+    assertInstanceOf(LeaderReply.Datasets.class, commit.get().orElseThrow());
+    queries.forEach(query -> assertEquals(QueryState.COMPLETE, cluster.status(query).state()));
+  }
+
+  @Test
+  void onlyTheStatusWaitsForAThirdCopyThatCannotBeMadeNow() {
     cluster.coldReplicasLag = true;
     cluster.load("more", 1_000);
     assertEquals(QueryState.COMPLETE, finish(submit(ADA, saving())).state());
@@ -97,10 +120,9 @@ class ReplicationTest extends QueryScenario {
     cluster.ask(
         new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
     cluster.pass(600_000);
-    ExpectedFailure.of(
-        "lost-answer-holds-up-a-drain.md",
-        "the drain waits",
-        () -> assertEquals(0, status().underReplicated(), "the drain waits for these partitions"));
+    assertEquals(0, status().underReplicated(), "the drain waits for these partitions");
+    assertEquals(0, status().nodes().getLast().held());
+    assertTrue(status().degraded());
   }
 
   @Test
@@ -184,8 +206,11 @@ class ReplicationTest extends QueryScenario {
   }
 
   private List<Long> storedTables() {
-    return cluster.state().all(DatasetEntry.class).stream()
-        .flatMap(dataset -> dataset.tables().stream())
+    return Stream.concat(
+            cluster.state().answerTables().stream(),
+            cluster.state().all(DatasetEntry.class).stream()
+                .flatMap(dataset -> dataset.tables().stream()))
+        .distinct()
         .sorted()
         .toList();
   }

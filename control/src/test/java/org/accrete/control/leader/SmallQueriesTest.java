@@ -28,7 +28,6 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.FusedOrder;
 import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.FusedQueries;
@@ -226,10 +225,11 @@ class SmallQueriesTest {
         cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).toString();
     String named = "for these queries: " + queries.getFirst();
     assertTrue(status.contains(named), status);
-    ExpectedFailure.of(
-        "intact-answers-called-lost.md",
-        "another is named",
-        () -> assertTrue(status.contains(named + "."), "another is named"));
+    assertTrue(status.contains(named + "."), "another is named");
+
+    forget(queries.getFirst());
+    assertEquals(
+        List.of(writes.getLast().part), cluster.state().parts(writes.getLast().part.table()));
   }
 
   private long submit(int fact) {

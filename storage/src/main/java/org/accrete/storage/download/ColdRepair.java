@@ -1,12 +1,12 @@
 package org.accrete.storage.download;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
@@ -16,9 +16,9 @@ import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.StorageIo;
 
 /**
- * Fetches the parts that this node should keep as a cold replica, oldest first. It has downloads of
- * its own, so no stream of new tables can hold it up. Nobody waits for these copies, so it leaves
- * the last of the disk to loads and queries.
+ * Fetches the parts that this node should keep as a cold replica, newest table first, since a load
+ * or a query may be waiting for that. It has downloads of its own. It leaves the last of the disk
+ * to loads and queries, and nobody waits for a copy that it is not fetching.
  *
  * <p>Copying a lost node's share can take longer than the query that is recovering beside it. So
  * after one loss it waits, for a minute at most, until no stage has run for a few seconds.
@@ -35,7 +35,9 @@ final class ColdRepair {
   private final ManifestView view;
   private final LocalParts local;
   private final PartFetcher fetcher;
-  private final Set<Part> missing = new LinkedHashSet<>();
+  private final Map<Long, Set<Part>> missing = new TreeMap<>(Comparator.reverseOrder());
+
+  /** Without open tables, or a stream of small answers would keep the cluster degraded. */
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
 
   /** Blocks of open loads. Fetched at once, they are still in their holders' page caches. */
@@ -48,6 +50,8 @@ final class ColdRepair {
   /** The tables that were committed before the loss. */
   private Set<Long> waiting = Set.of();
 
+  private Set<Long> fetching = Set.of();
+
   ColdRepair(ManifestView view, LocalParts local, PartFetcher fetcher) {
     this.view = view;
     this.local = local;
@@ -55,12 +59,9 @@ final class ColdRepair {
   }
 
   void recheck(Set<Long> tables) {
-    if (tables.isEmpty()) {
-      return;
-    }
-    missing.removeIf(part -> tables.contains(part.table()));
+    tables.forEach(missing::remove);
     missingByPartition.clear();
-    missing.forEach(part -> count(part, 1));
+    missing.values().forEach(parts -> parts.forEach(part -> count(part, 1)));
     for (long table : tables) {
       if (view.isIrreplaceable(table)) {
         view.placedCold()
@@ -72,9 +73,11 @@ final class ColdRepair {
   /** The part must be committed, and one that this node keeps as a cold replica. */
   void reconsider(Part part) {
     boolean stored = local.isStored(part, view.protection(part));
-    if (stored ? missing.remove(part) : missing.add(part)) {
+    Set<Part> parts = missing.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
+    if (stored ? parts.remove(part) : parts.add(part)) {
       count(part, stored ? -1 : 1);
     }
+    missing.remove(part.table(), Set.of());
   }
 
   void announced(Part part) {
@@ -109,11 +112,16 @@ final class ColdRepair {
     boolean isBusy = stageRanNanos.isPresent() && nowNanos - stageRanNanos.getAsLong() < IDLE_NANOS;
     boolean yields = followsLoss(nowNanos) && isBusy;
     RepairSlots slots = new RepairSlots(fetcher);
-    for (Part part : missing) {
-      boolean mayFetch = disk.hasRoomToSpare() && !(yields && waiting.contains(part.table()));
-      // A file that is here already needs only a check.
-      if ((mayFetch || local.has(part)) && !slots.request(part)) {
-        return;
+    fetching =
+        missing.keySet().stream()
+            .filter(table -> disk.hasRoomToSpare() && !(yields && waiting.contains(table)))
+            .collect(Collectors.toUnmodifiableSet());
+    for (Set<Part> parts : missing.values()) {
+      for (Part part : parts) {
+        // A file that is here already needs only a check.
+        if ((fetching.contains(part.table()) || local.has(part)) && !slots.request(part)) {
+          return;
+        }
       }
     }
     for (Iterator<Part> parts = announced.iterator(); parts.hasNext(); ) {
@@ -126,11 +134,18 @@ final class ColdRepair {
     }
   }
 
-  /** The partitions of which it has every irreplaceable part. */
-  Set<Integer> whole() {
-    Set<Integer> whole = new TreeSet<>(view.placedCold());
-    whole.removeIf(missingByPartition::containsKey);
-    return whole;
+  /** The tables of which it lacks parts, and has not put off fetching them. */
+  Set<Long> fetching() {
+    return fetching;
+  }
+
+  Map<Integer, Integer> missingByPartition() {
+    return missingByPartition;
+  }
+
+  boolean counts(Part part) {
+    return !view.manifest().open().contains(part.table())
+        && missing.getOrDefault(part.table(), Set.of()).contains(part);
   }
 
   private boolean isStillWanted(Part part) {
@@ -141,6 +156,9 @@ final class ColdRepair {
   }
 
   private void count(Part part, int change) {
+    if (view.manifest().open().contains(part.table())) {
+      return;
+    }
     missingByPartition.merge(view.partitionOf(part), change, Integer::sum);
     missingByPartition.remove(view.partitionOf(part), 0);
   }

@@ -2,6 +2,7 @@ package org.accrete.storage.download;
 
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -76,11 +77,25 @@ public final class ReplicaRepair {
     cold.announced(part);
   }
 
-  public Set<Integer> whole() {
+  /**
+   * The partitions of which it lacks no part, or only parts of answers and data sets among these.
+   */
+  public Set<Integer> wholeBut(Set<Part> lost) {
+    Map<Integer, Integer> missing = new HashMap<>(missingByPartition);
+    missing.putAll(cold.missingByPartition());
+    lost.stream()
+        .filter(part -> view.isIrreplaceable(part.table()))
+        .filter(part ->
+            cold.counts(part) || missingByTable.getOrDefault(part.table(), Set.of()).contains(part))
+        .forEach(part -> missing.merge(view.partitionOf(part), -1, Integer::sum));
     Set<Integer> whole = new TreeSet<>(view.placed());
-    whole.removeIf(missingByPartition::containsKey);
-    whole.addAll(cold.whole());
+    whole.addAll(view.placedCold());
+    whole.removeIf(partition -> missing.getOrDefault(partition, 0) > 0);
     return Collections.unmodifiableSet(whole);
+  }
+
+  public Set<Long> fetchingCold() {
+    return cold.fetching();
   }
 
   public Set<Long> lacking() {
