@@ -14,7 +14,9 @@ import org.accrete.control.gateway.Compactor;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.Epoch;
+import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.ReplicaSet;
@@ -173,6 +175,8 @@ final class StateDispatcher {
     crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     usage.follow(state);
+    storage.keepBelow(
+        state.find(LostDecisions.class, 0).map(LostDecisions::firstOwnTable).orElse(0L));
     storage.update(manifest);
     compactor.follow(state);
     storage.identifyStages(
@@ -211,6 +215,9 @@ final class StateDispatcher {
             new TreeSet<>(holdings.incompleteTables()),
             new TreeSet<>(holdings.fetchingCold()),
             List.copyOf(holdings.unavailable()),
+            holdings.keptDead().stream()
+                .filter(part -> DatasetRecord.hasOrdinal(part.ordinal()))
+                .toList(),
             uncheckpointed,
             holdings.disk(),
             reported == null ? Map.of() : reported.usageOfLoads());

@@ -80,6 +80,11 @@ public final class Storage implements PartStorage {
     io.start(agent);
   }
 
+  /** Deletes no dead file of a table with a lower id. It must come before the manifest. */
+  public void keepBelow(long table) {
+    agent.keepBelow(table);
+  }
+
   public void update(Manifest manifest) {
     latest.set(manifest);
     if (!updateQueued.getAndSet(true)) {

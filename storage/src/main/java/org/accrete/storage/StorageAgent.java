@@ -67,6 +67,7 @@ final class StorageAgent implements Agent {
           Set.of(),
           Set.of(),
           Set.of(),
+          List.of(),
           DiskUsage.UNLIMITED);
 
   StorageAgent(
@@ -127,6 +128,7 @@ final class StorageAgent implements Agent {
               repair.lacking(),
               repair.fetchingCold(),
               lost,
+              gc.kept(),
               monitor.usage());
     }
     return events;
@@ -150,6 +152,11 @@ final class StorageAgent implements Agent {
   /** Safe for any thread. */
   void setStagesAreRunning(boolean running) {
     stagesAreRunning = running;
+  }
+
+  /** Safe for any thread. */
+  void keepBelow(long table) {
+    gc.keepBelow(table);
   }
 
   void update(Manifest next) {

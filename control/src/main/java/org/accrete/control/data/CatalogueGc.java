@@ -17,6 +17,7 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.OpenAnswerTable;
@@ -159,10 +160,13 @@ public final class CatalogueGc {
 
   /** Small answers share a table, which loses each file with the last answer in that file. */
   private void removeUnusedAnswerFiles() {
-    Stream.concat(
-            state.all(QueryOutcome.class).stream().flatMap(QueryOutcome::slices),
-            state.all(ArchivedQueries.class).stream().map(ArchivedQueries::records))
-        .map(AnswerFile.Slice::part)
+    Stream.of(
+            state.all(QueryOutcome.class).stream()
+                .flatMap(QueryOutcome::slices)
+                .map(AnswerFile.Slice::part),
+            state.all(ArchivedQueries.class).stream().map(each -> each.records().part()),
+            state.all(DatasetRecord.class).stream().map(DatasetRecord::file))
+        .flatMap(files -> files)
         .collect(Collectors.groupingBy(Part::table, TreeMap::new, Collectors.toSet()))
         .forEach((table, used) -> {
           List<Part> parts = state.hasTable(table) ? state.parts(table) : List.of();
@@ -211,6 +215,7 @@ public final class CatalogueGc {
         .all(PublishedSnapshot.class)
         .forEach(published -> tables.addAll(published.tables().values()));
     tables.addAll(state.answerTables());
+    state.all(DatasetRecord.class).forEach(each -> tables.add(each.file().table()));
     return tables;
   }
 

@@ -10,6 +10,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.TableParts;
@@ -81,7 +82,8 @@ final class LoadBlocks {
       throw Refusal.badRequest("load " + load.id() + " drops snapshots, so it takes no rows");
     } else if (index < 0
         || !relations.get(index).types().equals(request.types())
-        || request.block() < 0) {
+        || request.block() < 0
+        || DatasetRecord.hasOrdinal(request.block())) {
       throw Refusal.badRequest(
           "block %d of %s, with columns %s, is none of this load's: %s"
               .formatted(

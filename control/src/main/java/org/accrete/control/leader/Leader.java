@@ -66,6 +66,8 @@ public final class Leader {
   private final QueryManager queries;
   private final CatalogueGc catalogueGc;
   private final ArchiveReader archives;
+  private final DatasetRecorder recorder;
+  private final DatasetSalvage salvage;
   private final ReplicationPolicy replication;
   private final StageDecisions decisions;
   private final PendingRequests requests;
@@ -110,6 +112,8 @@ public final class Leader {
     rewrites =
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
+    recorder = new DatasetRecorder(context, workingState);
+    salvage = new DatasetSalvage(context, workingState, replicaTracker, loads);
     reads = new RelationReads(workingState, datasets);
     membership =
         new MembershipManager(
@@ -143,6 +147,7 @@ public final class Leader {
   public void report(FileReport report) {
     replicaTracker.record(report);
     loads.report(report);
+    salvage.report(report);
   }
 
   public void decide(Consumer<StageDecisions> decision) {
@@ -157,7 +162,7 @@ public final class Leader {
       // An ordinary reply would wait for that sync, and the client would never learn why.
       LeaderReply refusal = new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, outage.get());
       context.sender().send(from, new ControlMessage.CallReply(call.id(), refusal));
-    } else if (!membership.isReadyForClients()) {
+    } else if (!membership.isReadyForClients() || salvage.holdsClients()) {
       context
           .sender()
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
@@ -178,6 +183,8 @@ public final class Leader {
     requests.step();
     rewrites.step();
     loads.step();
+    salvage.step();
+    recorder.step();
     replication.step();
     catalogueGc.step();
     queries.enforceBudget(catalogueGc);

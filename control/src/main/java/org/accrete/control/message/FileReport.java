@@ -20,6 +20,7 @@ import org.accrete.core.usage.ResourceUsage;
  * @param lacking the tables of which it lacks a part as an owner or a backup
  * @param fetchingCold the tables that it is fetching as a cold replica
  * @param lost the parts that it needs, and that no live node has
+ * @param unknownRecords after a recovery, the files of data sets' records that the log lacks
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over
  * @param usageOfLoads what each load that is being counted has cost this node
@@ -33,6 +34,7 @@ public record FileReport(
     Set<Long> lacking,
     Set<Long> fetchingCold,
     List<Part> lost,
+    List<Part> unknownRecords,
     Map<Integer, Long> uncheckpointed,
     DiskUsage disk,
     Map<Long, ResourceUsage> usageOfLoads) {
@@ -47,6 +49,7 @@ public record FileReport(
         lacking,
         fetchingCold,
         lost,
+        unknownRecords,
         uncheckpointed,
         disk,
         usage);

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * if two hosts that the placement names have synced that part in the present epoch. The table's id
  * is committed before any file has it, so no other leader's file can have the same name.
  */
-final class AnswerWriter {
+public final class AnswerWriter {
   /** A table's list of files is logged again with each file. */
   private static final int FILES_PER_TABLE = 64;
 
@@ -75,6 +75,7 @@ final class AnswerWriter {
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
+  private final int firstOrdinal;
 
   /** Bounded by the attempts that {@link SmallQueries} lets run. */
   private final Deque<Answer> waiting = new ArrayDeque<>();
@@ -88,7 +89,9 @@ final class AnswerWriter {
   private long usedAtMillis;
   private int turn;
 
-  AnswerWriter(LeaderContext context, WorkingState workingState, long idleMillis) {
+  public AnswerWriter(
+      LeaderContext context, WorkingState workingState, long idleMillis, int firstOrdinal) {
+    this.firstOrdinal = firstOrdinal;
     this.idleMillis = idleMillis;
     this.context = context;
     this.workingState = workingState;
@@ -111,7 +114,7 @@ final class AnswerWriter {
    * The future completes during a {@link #step}, and the caller must name the slices in the
    * catalogue before that is next swept. It fails if no two hosts take the answer.
    */
-  CompletableFuture<Map<String, AnswerFile.Slice>> add(Map<String, byte[]> blocks) {
+  public CompletableFuture<Map<String, AnswerFile.Slice>> add(Map<String, byte[]> blocks) {
     if (blocks.isEmpty()) {
       return CompletableFuture.completedFuture(Map.of());
     }
@@ -119,7 +122,7 @@ final class AnswerWriter {
     return waiting.getLast().slices;
   }
 
-  void step() {
+  public void step() {
     if (write != null && (write.part.isDone() || workingState.millis() > write.untilMillis)) {
       end(write);
       write = null;
@@ -161,7 +164,7 @@ final class AnswerWriter {
     CompletableFuture<DurablePart> part =
         context
             .fusedQueries()
-            .publish(file, open.id, nextPartition(), open.files++)
+            .publish(file, open.id, nextPartition(), firstOrdinal + open.files++)
             .whenCompleteAsync((_, _) -> {}, context.controlThread());
     return new Write(answers, part, state.epoch().number(), workingState.millis() + patienceMillis);
   }

@@ -136,7 +136,7 @@ final class ArchiveWriter {
     this.context = context;
     this.workingState = workingState;
     state = workingState.state();
-    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS);
+    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, 0);
   }
 
   void offer(QueryOutcome outcome) {

@@ -90,7 +90,7 @@ final class SmallQueries {
     state = workingState.state();
     plans = new FusedPlanCache(context, state);
     demand = new IndexDemand(workingState, context.fusedQueries().budgetRows());
-    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS);
+    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, 0);
   }
 
   /** Takes on a query that has begun no stage, unless its answers must become tables. */

@@ -14,6 +14,8 @@ public sealed interface CatalogueEntry
         OpenAnswerTable,
         SharedProgram,
         ArchivedQueries,
+        DatasetRecord,
+        LostDecisions,
         HistoryConflict,
         Member,
         ReplicaSet,

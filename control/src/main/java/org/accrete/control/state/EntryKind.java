@@ -63,6 +63,10 @@ public enum EntryKind {
   SHARED_PROGRAM(SharedProgram.class, false),
   @Tag(72)
   ARCHIVE(ArchivedQueries.class, false),
+  @Tag(75)
+  DATASET_RECORD(DatasetRecord.class, false),
+  @Tag(74)
+  LOST_DECISIONS(LostDecisions.class, true),
   @Tag(30)
   POLICY(PolicyEntry.class, true),
   @Tag(31)

@@ -32,6 +32,13 @@ public final class FirstState {
             used.nextTable() + TABLE_GAP + Math.floorMod(cluster, TABLE_GAP),
             farBeyond(used.nextQuery()),
             farBeyond(used.lastVersion())));
+    long firstLost =
+        state
+            .find(LostDecisions.class, 0)
+            .map(LostDecisions::firstLostTable)
+            .orElse(used.nextTable());
+    state.put(
+        new LostDecisions(firstLost, state.counters().nextTable(), state.counters().lastVersion()));
     state.all(HistoryConflict.class).forEach(conflict -> state.remove(conflict.key()));
     onlyHost(state, coordinators).ifPresent(host -> confineTo(host, state));
     return begin(cluster, last.version() + 1, last.time(), state);

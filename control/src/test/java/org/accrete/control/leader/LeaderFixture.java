@@ -578,6 +578,7 @@ final class LeaderFixture implements Consensus {
                       .collect(Collectors.toSet())
                   : Set.of(),
               lost,
+              List.of(),
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
               unusualDisks.getOrDefault(node, disk),

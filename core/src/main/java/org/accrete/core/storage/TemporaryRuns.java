@@ -9,6 +9,9 @@ import org.accrete.core.table.Part;
 public final class TemporaryRuns {
   private static final int FIRST_ORDINAL = 1 << 30;
 
+  /** No run has this ordinal or a higher one, and nor has any block that a task makes. */
+  public static final int END_ORDINAL = 2047 << 20;
+
   private TemporaryRuns() {}
 
   /** The {@link Part#ordinal} of a partition's run of this number. */
@@ -17,6 +20,6 @@ public final class TemporaryRuns {
   }
 
   public static boolean contains(Part part) {
-    return part.ordinal() >= FIRST_ORDINAL;
+    return part.ordinal() >= FIRST_ORDINAL && part.ordinal() < END_ORDINAL;
   }
 }

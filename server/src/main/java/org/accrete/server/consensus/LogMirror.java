@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.accrete.server.process.ChecksummedFile;
 import org.accrete.server.process.FolderListing;
@@ -35,11 +36,18 @@ final class LogMirror {
 
   private final LogFolder folder;
   private final Path copies;
+  private final boolean acceptsLoss;
   private long updateAtNanos = System.nanoTime();
   private long copiedIndex = -1;
   private List<Path> copiedSnapshots = List.of();
 
   LogMirror(LogFolder folder) {
+    this(folder, false);
+  }
+
+  /** With {@code acceptsLoss}, a copy that may be short stands in for an unreadable segment. */
+  LogMirror(LogFolder folder, boolean acceptsLoss) {
+    this.acceptsLoss = acceptsLoss;
     this.folder = folder;
     copies = folder.group().resolve("mirror");
   }
@@ -69,7 +77,7 @@ final class LogMirror {
     TreeMap<Long, SegmentFile> byFirst = new TreeMap<>();
     folder.segmentFiles().forEach(file -> byFirst.put(file.first(), file));
     List<Long> missing =
-        FolderListing.matching(copies, SEGMENT).stream()
+        copiesMatching(SEGMENT).stream()
             .map(name -> Long.valueOf(name.group(1)))
             .filter(first -> !byFirst.containsKey(first))
             .sorted(Comparator.reverseOrder())
@@ -93,21 +101,22 @@ final class LogMirror {
     return !own.isEmpty()
         ? own
         : LogFolder.newestFirst(
-            FolderListing.matching(copies, SNAPSHOT).stream()
+            copiesMatching(SNAPSHOT).stream()
                 .map(name -> folder.snapshots().resolve(name.group(1)))
                 .toList());
   }
 
   /** The segment's bytes, mended from the copy if that has more good entries. */
   byte[] read(SegmentFile segment) throws IOException {
-    byte[] own = LogFiles.read(segment.path());
     byte[] copy;
     try {
       copy = LogFiles.read(copyOf(segment));
     } catch (IOException unreadable) {
-      return own;
+      return LogFiles.read(segment.path());
     }
     SegmentFile.Prefix good = segment.parse(copy, _ -> {});
+    boolean suffices = copy.length > 0 && (acceptsLoss || good.next() > segment.last());
+    byte[] own = suffices ? readIfPossible(segment.path()) : LogFiles.read(segment.path());
     if (copy.length == 0 || good.next() <= segment.parse(own, _ -> {}).next()) {
       return own;
     }
@@ -118,13 +127,39 @@ final class LogMirror {
 
   /** The snapshot itself, or else its copy. Nothing, if neither is intact. */
   Optional<Path> intact(Path snapshot) throws IOException {
-    if (!Files.notExists(snapshot) && ChecksummedFile.isIntact(snapshot)) {
-      return Optional.of(snapshot);
+    Optional<Path> copy = Optional.of(copyOf(snapshot));
+    try {
+      if (!Files.notExists(snapshot) && ChecksummedFile.isIntact(snapshot)) {
+        return Optional.of(snapshot);
+      }
+    } catch (IOException unreadable) {
+      return Optional.of(copy.filter(LogMirror::isSound).orElseThrow(() -> unreadable));
     }
-    Path copy = copyOf(snapshot);
-    return Files.exists(copy) && ChecksummedFile.isIntact(copy)
-        ? Optional.of(copy)
-        : Optional.empty();
+    return copy.filter(LogMirror::isSound);
+  }
+
+  private static boolean isSound(Path copy) {
+    try {
+      return ChecksummedFile.isIntact(copy);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private static byte[] readIfPossible(Path file) {
+    try {
+      return LogFiles.read(file);
+    } catch (IOException unreadable) {
+      return new byte[0];
+    }
+  }
+
+  private List<? extends MatchResult> copiesMatching(Pattern name) {
+    try {
+      return FolderListing.matching(copies, name);
+    } catch (IOException unreadable) {
+      return List.of();
+    }
   }
 
   /** Mends the log's own files, and deletes the copies. */
@@ -141,11 +176,15 @@ final class LogMirror {
     }
     for (SegmentFile segment : segments()) {
       byte[] mended = read(segment);
-      if (!Arrays.equals(mended, LogFiles.read(segment.path()))) {
+      if (!Arrays.equals(mended, readIfPossible(segment.path()))) {
         LogFiles.replace(segment.path(), mended);
       }
     }
-    FileUtils.deleteFully(copies);
+    try {
+      FileUtils.deleteFully(copies);
+    } catch (IOException unreadable) {
+      Files.move(copies, copies.resolveSibling("unreadable-mirror." + System.currentTimeMillis()));
+    }
   }
 
   private void copyUpTo(long index) throws IOException {

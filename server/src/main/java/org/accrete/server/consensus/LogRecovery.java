@@ -39,6 +39,7 @@ final class LogRecovery {
   private record Usable(SegmentFile file, SegmentFile.Prefix prefix) {}
 
   private final LogFolder folder;
+  private final LogMirror mirror;
   private final List<Usable> usable = new ArrayList<>();
 
   /** Files whose entries a good snapshot covers. */
@@ -56,7 +57,8 @@ final class LogRecovery {
   /** Why entries that were once synced cannot be used, if that is so. */
   private Optional<String> loss = Optional.empty();
 
-  private LogRecovery(LogFolder folder) {
+  private LogRecovery(LogFolder folder, boolean acceptsLoss) {
+    mirror = new LogMirror(folder, acceptsLoss);
     this.folder = folder;
   }
 
@@ -71,8 +73,8 @@ final class LogRecovery {
     folder.requireRoom();
     undoUnfinishedInstall(folder);
     folder.releaseKeptSegment();
-    new LogMirror(folder).restore();
-    LogRecovery recovery = new LogRecovery(folder);
+    LogRecovery recovery = new LogRecovery(folder, false);
+    recovery.mirror.restore();
     recovery.read();
     Optional<String> fault = recovery.whyUseless();
     if (fault.isEmpty()) {
@@ -91,7 +93,7 @@ final class LogRecovery {
 
   /** Applies all of the log that can be read, committed or not, and changes no file. */
   static SurvivingLog replay(LogFolder folder, Consensus.StateMachine machine) throws IOException {
-    LogRecovery recovery = new LogRecovery(folder);
+    LogRecovery recovery = new LogRecovery(folder, true);
     recovery.read();
     AppliedState applied = new AppliedState(machine);
     if (recovery.snapshot.isPresent()) {
@@ -100,7 +102,7 @@ final class LogRecovery {
     for (Usable each : recovery.usable) {
       each.file()
           .parse(
-              new LogMirror(folder).read(each.file()),
+              recovery.mirror.read(each.file()),
               entry -> RatisStateMachine.applyChange(entry, applied));
     }
     return new SurvivingLog(
@@ -134,12 +136,12 @@ final class LogRecovery {
   /** Finds the newest good snapshot, and returns the damaged ones that are newer. */
   private List<Path> readSnapshots() throws IOException {
     List<Path> damaged = new ArrayList<>();
-    for (Path file : new LogMirror(folder).snapshots()) {
+    for (Path file : mirror.snapshots()) {
       if (snapshot.isPresent()) {
         obsolete.add(file);
         continue;
       }
-      snapshot = new LogMirror(folder).intact(file);
+      snapshot = mirror.intact(file);
       if (snapshot.isPresent()) {
         snapshotIndex = termIndex(file).getIndex();
         lastTerm = termIndex(file).getTerm();
@@ -152,7 +154,7 @@ final class LogRecovery {
 
   private void readSegments() throws IOException {
     next = snapshotIndex + 1;
-    for (SegmentFile file : new LogMirror(folder).segments()) {
+    for (SegmentFile file : mirror.segments()) {
       if (file.last() <= snapshotIndex) {
         obsolete.add(file.path());
       } else if (loss.isEmpty() && (usable.isEmpty() ? file.first() <= next : follows(file))) {
@@ -171,7 +173,7 @@ final class LogRecovery {
   private void readSegment(SegmentFile file) throws IOException {
     SegmentFile.Prefix prefix =
         file.parse(
-            new LogMirror(folder).read(file),
+            mirror.read(file),
             entry -> {
               lastTerm = Math.max(lastTerm, entry.getTerm());
               configuration = entry.hasConfigurationEntry() ? entry : configuration;

@@ -22,6 +22,7 @@ import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -286,6 +287,35 @@ class LogRecoveryTest {
       assertEquals(entries, read.applied.stream().distinct().toList());
       group.start(0);
       assertEquals(entries, group.confirmed(0));
+    }
+  }
+
+  /** A file in place of a folder cannot be listed, and a link to itself cannot be read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mirror", "of-snapshot", "of-segment.", "snapshot.", "log_inprogress_"})
+  void oneUnreadableCopyOfALoneLogHidesNothing(String name) throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      List<String> entries = List.of("first", "last");
+      entries.forEach(group::commit);
+      group.stop(0);
+      if (name.equals("mirror")) {
+        Path mirror = group.files(0, "of-segment.").getFirst().resolve("..").normalize();
+        FileUtils.deleteFully(mirror);
+        Files.createFile(mirror);
+      } else {
+        Path file = group.files(0, name).getFirst();
+        Files.delete(file);
+        Files.createSymbolicLink(file, file);
+      }
+
+      TestCoordinators.Entries read = new TestCoordinators.Entries(() -> {});
+      assertEquals(Optional.empty(), SurvivingLog.replay(group.folder(0), read).damage());
+      assertEquals(entries, read.applied.stream().distinct().toList());
+      // The last segment's copy may lack a second of decisions, which only `recover` gives up.
+      if (!name.equals("log_inprogress_")) {
+        group.start(0);
+        assertEquals(entries, group.confirmed(0));
+      }
     }
   }
 

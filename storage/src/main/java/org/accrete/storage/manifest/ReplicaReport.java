@@ -1,5 +1,6 @@
 package org.accrete.storage.manifest;
 
+import java.util.List;
 import java.util.Set;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
@@ -15,6 +16,7 @@ import org.accrete.core.table.Part;
  * @param fetchingCold those that it is fetching as a cold replica
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
+ * @param keptDead the dead files that it has been told to keep
  */
 public record ReplicaReport(
     long version,
@@ -23,4 +25,5 @@ public record ReplicaReport(
     Set<Long> incompleteTables,
     Set<Long> fetchingCold,
     Set<Part> unavailable,
+    List<Part> keptDead,
     DiskUsage disk) {}

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code recover} gives nothing up that it could have kept, and a dry run only reads. */
 class RecoverTest {
@@ -53,6 +55,35 @@ class RecoverTest {
     assertEquals("later", shell.json(recover.formatted("job")).at("/datasets/0").asText());
     assertTrue(
         shell.json(recover.formatted("cluster") + " --accept-loss").get("datasets").isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, --append, 2", "3, --append, 2", "1, --replace, 1"})
+  void aRelationOutlivesALogThatLacksTheReplacementOfItsFiles(int nodes, String change, int rows)
+      throws Exception {
+    shell.json("cluster start --dir cluster --threads 1 --memory 512M --nodes " + nodes);
+    String load = "echo %d >a.facts; accrete load web -e '.decl a(x: number) .input a' -F . %s";
+    shell.script(load.formatted(1, "")).expect(0);
+    shell.script("accrete cluster stop; cp -a cluster old; accrete cluster start").expect(0);
+    shell.script(load.formatted(2, change)).expect(0);
+    shell
+        .script(
+            """
+            for file in old/node*/store/parts/*; do
+              while [ -e "cluster/${file#old/}" ]; do sleep 0.1; done
+            done
+            accrete cluster stop
+            for log in old/node*/consensus; do
+              rm -r "cluster/${log#old/}"
+              cp -a "$log" "cluster/${log#old/}"
+            done
+            accrete recover --dir cluster
+            accrete cluster start
+            """)
+        .expect(0);
+    String query = "timeout 30 accrete query --dataset web -e '?- a(x).' -D -";
+    assertEquals(rows, shell.script(query).expect(0).out().lines().count());
+    shell.until("cluster status", now -> !now.get("degraded").asBoolean());
   }
 
   @Test

@@ -232,9 +232,8 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
     List<String> losses = new ArrayList<>();
     losses.add(
         ("Whatever was loaded, saved or answered after %s may be lost: the nodes will delete its"
-                + " files. Whatever was dropped since is listed again, but cannot be read. Earlier"
-                + " rows are lost too if the cluster has since merged, converted or repartitioned"
-                + " their relation, so copy the nodes' folders before you start them.")
+                + " files. Whatever was dropped since is listed again, but cannot be read. A data"
+                + " set whose files have since been replaced is taken as it was after that.")
             .formatted(decided));
     survivor.log().damage().ifPresent(cause -> losses.add("The log is cut short: " + cause + "."));
     return losses;
