@@ -173,7 +173,9 @@ final class SpaceManager {
     boolean isShort = refused || free < space.workingBytes() / SHORT_DIVISOR;
     boolean copiesWait = replicaTracker.nodeWithoutRoom().isPresent() && !isReleasing();
     long wanted =
-        refused || copiesWait ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
+        refused
+            ? Long.MAX_VALUE
+            : Math.max(copiesWait ? 1 : 0, space.workingBytes() / HEADROOM_DIVISOR - free);
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
     if (state.all(Member.class).stream().allMatch(Member::live)) {
       allLiveAtMillis = now;

@@ -14,6 +14,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
@@ -137,7 +138,9 @@ final class DerivedTableDrills {
     long query = cluster.submit(reversal(cluster, 60_000));
     advanceWithinFirstStage(cluster, query, 25);
     AtomicLong sealedBytes = new AtomicLong();
-    cluster.network().watch(frame -> sealedBytes.addAndGet(bytesOfSealedPart(frame)));
+    cluster
+        .network()
+        .watch(frame -> sealedBytes.addAndGet(bytesOfSealedPart(frame, cluster.state().view())));
     cluster.awaitEnd(query);
     cluster.assertAtMost("bytes of the answer that were sent", sealedBytes.get(), 0);
     cluster.destroy(List.of(cluster.random().pick(cluster.workers())));
@@ -265,18 +268,23 @@ final class DerivedTableDrills {
         .filter(stage -> stage.title().contains("partitions, lost from"));
   }
 
-  private static long bytesOfSealedPart(SimulatedNetwork.Frame frame) {
+  /** A cold replica has no runs to merge, so what it is sent does not count. */
+  private static long bytesOfSealedPart(SimulatedNetwork.Frame frame, ClusterView view) {
     if (frame.traffic() != Network.Traffic.PARTS) {
       return 0;
     }
     StorageFrame decoded = StorageFrame.decode(frame.bytes());
-    boolean isOfARun =
+    Predicate<Part> mustBeSent =
+        part ->
+            TemporaryRuns.contains(part)
+                || view.placement().get(view.partitionOf(part)).cold().contains(frame.to());
+    boolean isNeeded =
         switch (decoded.message()) {
-          case StorageMessage.Offer offer -> TemporaryRuns.contains(offer.part());
-          case StorageMessage.Chunk chunk -> TemporaryRuns.contains(chunk.part());
+          case StorageMessage.Offer offer -> mustBeSent.test(offer.part());
+          case StorageMessage.Chunk chunk -> mustBeSent.test(chunk.part());
           default -> false;
         };
-    return isOfARun ? 0 : decoded.payload().byteSize();
+    return isNeeded ? 0 : decoded.payload().byteSize();
   }
 
   private static List<Integer> partitionsOf(DrillCluster cluster, NodeId owner) {

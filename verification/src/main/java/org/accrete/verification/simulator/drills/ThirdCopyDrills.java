@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.api.Caller;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -201,12 +202,21 @@ final class ThirdCopyDrills {
         0);
   }
 
-  /** Once spare files have gone, loaded data has so many copies, and nothing else more than two. */
+  /**
+   * Once spare files have gone, data sets and answers have so many copies, and nothing else more
+   * than two.
+   */
   private static void requireCopies(DrillCluster cluster, int copies) {
     cluster.settle();
     requireAtLeast(cluster, copies);
-    List<Part> stored = cluster.copies().stored();
+    List<Part> stored = new ArrayList<>(cluster.copies().stored());
+    cluster.state().answerTables().forEach(table -> stored.addAll(cluster.state().parts(table)));
+    cluster.assertAtMost(
+        "parts that lack a copy, with those of answers",
+        stored.stream().filter(part -> cluster.copies().hosts(part) < copies).count(),
+        0);
     cluster.advance(30 * SECOND);
+    cluster.state().all(DatasetRecord.class).forEach(each -> stored.add(each.file()));
     long surplus =
         cluster.state().all(TableParts.class).stream()
             .flatMap(table -> table.parts().stream())
