@@ -43,6 +43,13 @@ class ColdReplicaTest {
   }
 
   @Test
+  void aBlockWithAHighNumberIsSyncedAsAnyOther() {
+    Part block = markIrreplaceable(cluster.commit(cluster.invent(new byte[3_000], 3 << 29)));
+    cluster.runFor(3);
+    assertEquals(List.of(0, 1, 2), cluster.holders(block));
+  }
+
+  @Test
   void aBlockGetsItsThirdCopyWhileItsLoadIsStillOpen() {
     Part block = markIrreplaceable(cluster.invent(3_000));
     cluster.await(cluster.publish(3, block));

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.StorageIo;
@@ -79,7 +78,7 @@ public final class ReplicaGc {
   /** Deletes the runs of other nodes' checkpoints, to make room for a part. */
   public void dropCheckpointedRuns() {
     local.olderThan(0).stream()
-        .filter(part -> TemporaryRuns.contains(part) && !view.owns(view.partitionOf(part)))
+        .filter(part -> view.isTemporaryRun(part) && !view.owns(view.partitionOf(part)))
         .forEach(local::remove);
   }
 

@@ -111,8 +111,13 @@ public final class ManifestView {
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
+  /** A load's block can have the ordinal of a run, as half of a restore's do. */
+  public boolean isTemporaryRun(Part part) {
+    return TemporaryRuns.contains(part) && !isCommitted(part);
+  }
+
   public Protection protection(Part part) {
-    if (TemporaryRuns.contains(part)) {
+    if (isTemporaryRun(part)) {
       // Only a backup's copy is ever restored.
       return owns(partitionOf(part)) ? Protection.NONE : Protection.FSYNC;
     }
