@@ -2,6 +2,7 @@ import contextlib
 import os
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -118,3 +119,25 @@ def test_one_analysts_backups_leave_room_for_anothers(cramped, tmp_path):
     if not 0 < backups_made_by("greedy", 20) < 20:
         pytest.fail("the first analyst should make some backups, and then run out of room")
     assert backups_made_by("modest", 1) == 1
+
+
+def test_a_restored_recipe_keeps_its_limits(cluster, allowed):
+    cluster.load("limited", {"a": {"x": [1]}})
+    program = ".decl s(x: number)\n.output s\ns(x) :- a(x)."
+    cluster.query(program, "limited", save_as="limited", time_limit=1234, quota=1 << 24)
+    cluster.backup("limited", allowed / "backups" / "limited")
+    cluster.restore("relimited", allowed / "backups" / "limited")
+    recipe = cluster._connection.json("GET", "datasets/relimited/relations/s/recipe")
+    assert (recipe["time_limit_millis"], recipe["quota_bytes"]) == (1_234_000, 1 << 24)
+
+
+def test_steady_appends_do_not_starve_a_backup(cluster, allowed):
+    cluster.load("growing", {f"r{number}": {"x": [0]} for number in range(300)})
+    with ThreadPoolExecutor() as pool:
+        backup = pool.submit(cluster.backup, "growing", allowed / "backups" / "growing")
+        appends = 0
+        while not backup.done() and appends < 300:
+            appends += 1
+            cluster.load("growing", {"r0": {"x": [appends]}}, append=True)
+        backup.result()
+    assert appends < 300

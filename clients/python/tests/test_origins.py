@@ -214,3 +214,16 @@ def test_equal_outputs_of_an_old_save_grow_apart(tmp_path: Path) -> None:
         old = node.start()
         old.load("unrecorded", {"copy": {"x": [4]}, "twin": {"x": [5]}}, append=True)
         assert old.query("?- copy(x), !twin(x).", "unrecorded")["answer"]["x"].tolist() == [4]
+
+
+def test_that_note_outlives_a_tag_a_backup_and_a_drop(tmp_path: Path) -> None:
+    with stored_node("origins-2", tmp_path) as node:
+        old = node.start()
+        old.restore("again", tmp_path / "unrecorded-backup")
+        old.load("again", {"a": {"x": [4]}}, append=True)
+        old.tag("again", "grown")
+        old.backup("again", tmp_path / "later")
+        old.restore("later", tmp_path / "later")
+        old.drop("again", "a")
+        for dataset in ("again", "again@grown", "later", "later@grown"):
+            assert "kept no record" in notes(old, dataset, "copy"), dataset

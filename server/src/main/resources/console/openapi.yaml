@@ -729,7 +729,7 @@ components:
               saved: {type: boolean, description: Whether it has a recipe}
               stale: {type: boolean, description: Whether something that it was made from has changed since}
               stale_reason: {type: [string, "null"]}
-              origin: {enum: [loaded, simulated, saved, simulated_and_loaded, saved_and_loaded, probably_simulated, perhaps_simulated, perhaps_saved, saved_and_perhaps_loaded, unrecorded], description: "Where its rows came from. The last five are for what an earlier release stored"}
+              origin: {enum: [loaded, simulated, saved, simulated_and_loaded, saved_and_loaded, probably_simulated, perhaps_simulated, perhaps_saved, saved_and_perhaps_loaded, unrecorded, perhaps_stale], description: "Where its rows came from. The last five are for what an earlier release stored"}
               clustered_by: {type: array, items: {type: string}, description: The columns by which it is its own index. It is empty while the relation waits to be clustered}
               segments: {type: integer, description: How many tables hold it. An append adds one and compaction merges them}
               lost: {type: boolean, description: Whether a part of it is on no node that is up}
@@ -821,6 +821,8 @@ components:
         inputs: {type: array, items: &input {type: object, properties: {dataset: *string, relation: *string, version: {type: [string, "null"]}}}}
         superseded: {type: array, items: *input, description: "What the query read, but the save itself replaced or made stale"}
         past_changes: {type: object, additionalProperties: *string, description: "By data set, a change that had made it stale before one of its inputs was dropped"}
+        time_limit_millis: {type: [integer, "null"], description: "What its query asked for, or 0"}
+        quota_bytes: {type: [integer, "null"], description: The same}
         former_dataset: {type: [string, "null"], description: "The name that its data set had then, if it has been restored under another"}
         lookups:
           type: [array, "null"]

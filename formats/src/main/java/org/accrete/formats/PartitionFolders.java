@@ -79,7 +79,8 @@ final class PartitionFolders {
   static FileDirective resolve(FileDirective directive, Path file) {
     ColumnNames keys = new ColumnNames(file, List.copyOf(of(file).keySet()));
     List<String> wanted = directive.wantedColumns();
-    if (wanted.stream().allMatch(name -> keys.search(name).isEmpty())
+    if (wanted.stream()
+            .allMatch(name -> ColumnNames.isPosition(name) || keys.search(name).isEmpty())
         || FileFormat.ofInput(file, directive) != FileFormat.PARQUET) {
       return directive;
     }
@@ -92,7 +93,7 @@ final class PartitionFolders {
       sources.add(
           all.search(name).stream()
               .mapToObj(all.names()::get)
-              .filter(found -> !own.contains(found))
+              .filter(found -> !own.contains(found) && !ColumnNames.isPosition(name))
               .map(key -> PREFIX + key)
               .findFirst()
               .orElse(name));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     dropped
  * @param formerDataset the name that its data set had then, if it has been restored under another
  * @param lookups the relations that the query looked for in vain, and the columns of those that it
- *     did not declare; null in a backup of release 0.2.0 or earlier
+ *     did not declare; null in a backup of release 0.2.0 or earlier, as the two limits are
  */
 public record RecipeInfo(
     String clusterId,
@@ -28,7 +28,9 @@ public record RecipeInfo(
     List<Input> superseded,
     Map<String, String> pastChanges,
     @Nullable String formerDataset,
-    @Nullable List<Lookup> lookups) {
+    @Nullable List<Lookup> lookups,
+    @Nullable Long timeLimitMillis,
+    @Nullable Long quotaBytes) {
 
   /** A stored relation that was looked for. It has no columns if it was not there. */
   public record Lookup(String dataset, String relation, @Nullable List<String> columns) {}

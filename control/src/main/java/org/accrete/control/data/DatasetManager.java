@@ -367,7 +367,7 @@ public final class DatasetManager {
     long version = workingState.issueVersion();
     if (leavesSome) {
       state.cachedFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
-      workingState.put(dataset.without(relation.get(), version));
+      workingState.put(UnrecordedSaves.withDoubts(dataset, state).without(relation.get(), version));
     } else {
       workingState.remove(dataset);
     }

@@ -10,6 +10,7 @@ import org.accrete.control.api.BackupFacts;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Save;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Account;
 import org.accrete.control.state.Catalogue;
@@ -67,6 +68,11 @@ public final class RelationReads {
     if (!tables.equals(stored.allTables()) || !RewritePolicy.isFinal(stored, state)) {
       renew(prefix + Digest.format(name), tables);
     }
+    return rowsIn(tables, stored, name);
+  }
+
+  private QueryResult.Relation rowsIn(
+      List<Long> tables, DatasetEntry.StoredRelation stored, long name) {
     long source = state.sourceOf(tables.getFirst());
     List<Long> segments = tables.stream().filter(table -> state.sourceOf(table) == source).toList();
     List<Part> parts = partsOf(segments);
@@ -77,8 +83,8 @@ public final class RelationReads {
   }
 
   /** Pins the data set as it is now. Returns what its backup is to record. */
-  public BackupFacts beginBackup(Caller caller, String requestId, String name) {
-    DatasetEntry dataset = datasets.named(name);
+  public BackupFacts beginBackup(Caller caller, String requestId, String name, List<Save> saves) {
+    DatasetEntry dataset = UnrecordedSaves.withDoubts(datasets.named(name), state);
     String pin = TablePin.ofBackup(caller, requestId);
     if (state.find(TablePin.class, pin).isEmpty()) {
       checkShareOfBackups(caller);
@@ -91,10 +97,12 @@ public final class RelationReads {
             .mapToLong(Part::bytes)
             .sum();
     pin(pin, List.copyOf(tables), BACKUP_MILLIS + bytes / BACKUP_BYTES_PER_MILLI);
+    Map<String, QueryResult.Relation> relations = new TreeMap<>();
     Map<String, String> keys = new TreeMap<>();
     Map<String, RelationHistory> histories = new TreeMap<>();
     Staleness staleness = datasets.staleness();
     for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+      relations.put(stored.name(), rowsIn(stored.allTables(), stored, 0));
       String contradiction =
           staleness
               .reason(name, stored.name())
@@ -105,7 +113,7 @@ public final class RelationReads {
           .clusterBy()
           .ifPresent(key -> keys.put(stored.name(), stored.schema().columns().get(key)));
     }
-    return new BackupFacts(keys, histories);
+    return new BackupFacts(relations, saves, dataset.simulation(), keys, histories);
   }
 
   public void endBackup(Caller caller, String requestId) {

@@ -37,6 +37,7 @@ final class UnrecordedSaves {
   private static final Set<RowOrigin> IN_DOUBT =
       Set.of(
           RowOrigin.PERHAPS_SAVED,
+          RowOrigin.PERHAPS_STALE,
           RowOrigin.PERHAPS_SIMULATED,
           RowOrigin.PROBABLY_SIMULATED,
           RowOrigin.UNRECORDED);
@@ -99,14 +100,22 @@ final class UnrecordedSaves {
 
   private static boolean mayBeStale(StoredRelation stored, String name, Catalogue state) {
     DatasetEntry dataset = state.find(DatasetEntry.class, name).orElseThrow();
-    if (dataset.isTag()) {
-      return false;
-    }
+    return stored.origin() == RowOrigin.PERHAPS_STALE
+        || isOutgrown(stored, dataset, state)
+        || (isUnmarked(stored, state) && state.counters().lastVersion() > 0);
+  }
+
+  /** Records the doubts that only versions show, before a backup or a drop loses those. */
+  static DatasetEntry withDoubts(DatasetEntry dataset, Catalogue state) {
+    return dataset.withEach(
+        each -> isOutgrown(each, dataset, state) ? each.from(RowOrigin.PERHAPS_STALE) : each);
+  }
+
+  private static boolean isOutgrown(StoredRelation stored, DatasetEntry dataset, Catalogue state) {
     return stored.origin() == RowOrigin.UNRECORDED
-        ? dataset.relations().stream()
-            .anyMatch(
-                each -> each.version() > stored.version() && state.recipe(each.created()).isEmpty())
-        : isUnmarked(stored, state) && state.counters().lastVersion() > stored.version();
+        && dataset.relations().stream()
+            .anyMatch(each ->
+                each.version() > stored.version() && state.recipe(each.created()).isEmpty());
   }
 
   private static boolean isUnmarked(StoredRelation stored, Catalogue state) {

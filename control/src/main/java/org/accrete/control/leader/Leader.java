@@ -355,7 +355,8 @@ public final class Leader {
       case LeaderRequest.BeginBackup r ->
           DeferredReply.of(
               new LeaderReply.BackupBegun(
-                  reads.beginBackup(r.caller(), r.requestId(), r.dataset())));
+                  reads.beginBackup(
+                      r.caller(), r.requestId(), r.dataset(), saves.list(r.dataset()))));
       case LeaderRequest.EndBackup r -> done(() -> reads.endBackup(r.caller(), r.requestId()));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query(), ifMatch);
       case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();

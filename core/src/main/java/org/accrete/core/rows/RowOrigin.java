@@ -38,7 +38,10 @@ public enum RowOrigin {
   UNRECORDED,
   /** All that an earlier release's folder or backup shows of them fits the simulation. */
   @Tag(10)
-  PROBABLY_SIMULATED;
+  PROBABLY_SIMULATED,
+  /** They were {@link #UNRECORDED}, and a load has since changed their data set. */
+  @Tag(11)
+  PERHAPS_STALE;
 
   /** Whether the relation loses the rows of snapshots that are dropped or replaced. */
   public boolean losesSnapshots() {
@@ -56,7 +59,13 @@ public enum RowOrigin {
       case SIMULATED, PROBABLY_SIMULATED -> hadRows ? SIMULATED_AND_LOADED : LOADED;
       case SAVED, SAVED_AND_PERHAPS_LOADED -> SAVED_AND_LOADED;
       case PERHAPS_SAVED -> UNRECORDED;
-      case LOADED, SIMULATED_AND_LOADED, SAVED_AND_LOADED, PERHAPS_SIMULATED, UNRECORDED -> this;
+      case LOADED,
+          SIMULATED_AND_LOADED,
+          SAVED_AND_LOADED,
+          PERHAPS_SIMULATED,
+          UNRECORDED,
+          PERHAPS_STALE ->
+          this;
     };
   }
 

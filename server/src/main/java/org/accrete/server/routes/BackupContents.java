@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
@@ -54,7 +55,7 @@ record BackupContents(List<Version> versions) {
    */
   record Piece(Schema schema, String stem, QueryResult.Relation rows) {}
 
-  /** Table ids are never used again, so two equal readings show that nothing changed between. */
+  /** The leader describes each version in one step, and a tag never changes. */
   static BackupContents read(ClusterService service, Caller caller, BackupApi.Begin begin) {
     List<DatasetStatus.TagStatus> tags = await(service.tags(begin.dataset()));
     try {
@@ -81,17 +82,18 @@ record BackupContents(List<Version> versions) {
             .toList()) {
       String name =
           tag.map(own -> DatasetName.ofTag(begin.dataset(), own.name())).orElse(begin.dataset());
-      Map<String, QueryResult.Relation> relations = relationsOf(name, service);
+
       BackupFacts facts = await(service.beginBackup(caller, begin.target().requestId(), name));
       versions.put(
           name,
           new Version(
-              tag, relations, await(service.saves(name)), await(service.simulation(name)), facts));
+              tag, new TreeMap<>(facts.relations()), facts.saves(), facts.simulation(), facts));
     }
-    if (!tags.equals(await(service.tags(begin.dataset())))
-        || !versions.entrySet().stream()
-            .allMatch(
-                each -> each.getValue().relations().equals(relationsOf(each.getKey(), service)))) {
+    Map<String, Tagging> later =
+        await(service.tags(begin.dataset())).stream()
+            .collect(
+                Collectors.toMap(DatasetStatus.TagStatus::name, DatasetStatus.TagStatus::tagging));
+    if (!tags.stream().allMatch(tag -> tag.tagging().equals(later.get(tag.name())))) {
       throw changing(begin);
     }
     return new BackupContents(List.copyOf(versions.values()));
@@ -215,16 +217,5 @@ record BackupContents(List<Version> versions) {
               || !now.parts().stream().limit(old.parts().size()).toList().equals(old.parts());
         });
     return earlier;
-  }
-
-  private static Map<String, QueryResult.Relation> relationsOf(
-      String dataset, ClusterService service) {
-    Map<String, QueryResult.Relation> relations = new TreeMap<>();
-    for (RelationSchema schema : await(service.schemas(dataset))) {
-      relations.put(
-          schema.relation(),
-          await(service.storedRelation(dataset, schema.relation(), Optional.empty())));
-    }
-    return relations;
   }
 }

@@ -27,6 +27,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.backup.BackupFolder;
 import org.accrete.server.backup.BackupQuota;
+import org.accrete.server.backup.OldBackups;
 import org.accrete.server.security.AllowedFolders;
 
 /**
@@ -70,6 +71,7 @@ final class BackupRoutes {
     this.service = service;
     this.reader = reader;
     allowed = localNode.allowedFolders();
+    Thread.ofPlatform().name("old-backups").daemon().start(() -> OldBackups.close(allowed));
     quota = new BackupQuota(allowed);
     recipes = new RecipeBackups(service, allowed);
     limit = new ConcurrencyLimit(2 * localNode.threads());

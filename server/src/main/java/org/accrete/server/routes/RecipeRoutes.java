@@ -47,7 +47,9 @@ record RecipeRoutes(ClusterService service) {
         recipe.superseded().stream().map(RecipeRoutes::info).toList(),
         new TreeMap<>(recipe.pastChanges()),
         recipe.formerDataset().isEmpty() ? null : recipe.formerDataset(),
-        recipe.hasLookups() ? recipe.lookups().stream().map(RecipeRoutes::info).toList() : null);
+        recipe.hasLookups() ? recipe.lookups().stream().map(RecipeRoutes::info).toList() : null,
+        recipe.request().timeLimitMillis(),
+        recipe.request().quotaBytes());
   }
 
   /** The recipe of a backup. Another cluster's versions mean nothing here. */
@@ -66,8 +68,8 @@ record RecipeRoutes(ClusterService service) {
             given.datasets().stream().findFirst(),
             facts,
             Optional.of(dataset),
-            0,
-            0,
+            requireNonNullElse(info.timeLimitMillis(), 0L),
+            requireNonNullElse(info.quotaBytes(), 0L),
             true,
             Map.of(),
             new Invocation(

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ann backs up one row into the folder {@code monday}, and Eve tries to do harm. */
 class BackupFolderTest {
   private final Path outside;
-  private final Path monday;
+  private Path monday;
   private final AllowedFolders allowed;
   private final BackupApi.Target target;
   private RelationSchema schema = RelationSchema.ofNumbers("halo", "id", "mass");
@@ -72,6 +73,28 @@ class BackupFolderTest {
     for (String file : List.of("backup.json", "halo-000000.parquet")) {
       assertEquals(OwnerOnly.FILE.value(), Files.getPosixFilePermissions(monday.resolve(file)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0=5", "id=5", "column0=5", "column=0=5"})
+  void theNameOfItsFolderIsNoColumn(String name) throws IOException {
+    backUp();
+    monday = Files.move(monday, monday.resolveSibling(name));
+    assertEquals(List.of(1L, 2L), restore());
+  }
+
+  @Test
+  void anOldBackupIsClosedAndANewOneStaysAsItsOperatorLeftIt() throws IOException {
+    backUp();
+    var open = PosixFilePermissions.fromString("rwxr-xr-x");
+    Files.setPosixFilePermissions(monday, open);
+    OldBackups.close(allowed);
+    assertEquals(open, Files.getPosixFilePermissions(monday));
+
+    Path manifest = monday.resolve("backup.json");
+    Files.writeString(manifest, Files.readString(manifest).replaceFirst(",\"crc32\":\\d+", ""));
+    OldBackups.close(allowed);
+    assertEquals(OwnerOnly.FOLDER.value(), Files.getPosixFilePermissions(monday));
   }
 
   @Test
