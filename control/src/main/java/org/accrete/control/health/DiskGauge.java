@@ -20,6 +20,9 @@ final class DiskGauge {
   /** A call that takes longer may be hung. A test waits only a little longer. */
   private static final long STALL_NANOS = 1_000_000_000;
 
+  /** Paging explains no stall this long. A test's own reads count as paging, and would hide it. */
+  private static final long HANG_NANOS = 5 * STALL_NANOS;
+
   private final Hardware hardware;
   private final Disk disk;
   private final Scheduler scheduler;
@@ -43,7 +46,7 @@ final class DiskGauge {
     DiskActivity before = sampled;
     sampled = hardware.diskActivity();
     long busyNanos = sampled.busyNanos() - before.busyNanos();
-    return busyNanos < intervalNanos / 2
+    return busyNanos < intervalNanos / 2 && sampled.oldestCallNanos() < HANG_NANOS
         ? 1
         : Speeds.healthyRate(Resource.DISK) / rate(before, sampled, busyNanos);
   }
@@ -57,7 +60,9 @@ final class DiskGauge {
    * sync of a large file, or heavy paging, may explain it.
    */
   private static double rate(DiskActivity before, DiskActivity after, long nanos) {
-    return Speeds.perSecond(after.pagedBytes() - before.pagedBytes(), nanos)
+    long pagedBytes =
+        after.oldestCallNanos() < HANG_NANOS ? after.pagedBytes() - before.pagedBytes() : 0;
+    return Speeds.perSecond(pagedBytes, nanos)
         + (stalledNanos(after) > 0
             ? Speeds.perSecond(after.largestCallBytes(), after.oldestCallNanos())
             : Speeds.perSecond(after.bytes() - before.bytes(), nanos));

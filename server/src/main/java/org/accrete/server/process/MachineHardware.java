@@ -34,6 +34,7 @@ public final class MachineHardware implements Hardware {
   private final AtomicLong quickestNanos = new AtomicLong(Long.MAX_VALUE);
   private final ThreadScheduler threads;
   private final MeteredDisk disk;
+  private final PageWaits pageWaits = new PageWaits();
   private final int workers;
   private Sample last = new Sample(System.nanoTime(), 0, 0, 0);
   private long usedNanos;
@@ -83,7 +84,15 @@ public final class MachineHardware implements Hardware {
 
   @Override
   public DiskActivity diskActivity() {
-    return disk.activity();
+    DiskActivity calls = disk.activity();
+    long pageNanos =
+        pageWaits.longestNanos(threads.computingAgents(), System.nanoTime() - pausedNanos());
+    return new DiskActivity(
+        calls.busyNanos(),
+        calls.bytes(),
+        calls.pagedBytes(),
+        Math.max(calls.oldestCallNanos(), pageNanos),
+        calls.largestCallBytes());
   }
 
   @Override

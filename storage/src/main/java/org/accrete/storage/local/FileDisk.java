@@ -8,11 +8,9 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -49,11 +47,10 @@ public final class FileDisk implements Disk {
   /** A file takes a whole number of these on most file systems. */
   private static final int BLOCK_BYTES = 4096;
 
-  private static final List<String> BROKEN =
-      List.of(Libc.describe(Libc.EIO), Libc.describe(Libc.EROFS));
+  private static final String PROBE = DiskErrors.PROBE;
 
   private final Path root;
-  private final Consumer<IOException> onLoss;
+  private final DiskErrors errors;
   private final FileStore volume;
   private final long reserveBytes;
   private final LongSupplier limitBytes;
@@ -91,8 +88,8 @@ public final class FileDisk implements Disk {
    */
   public FileDisk(Path root, LongSupplier limitBytes, Consumer<IOException> onLoss)
       throws IOException {
-    this.onLoss = onLoss;
     this.root = Files.createDirectories(root.toAbsolutePath());
+    errors = new DiskErrors(this.root, onLoss);
     this.volume = Files.getFileStore(this.root);
     this.reserveBytes = reserveOf(volume.getTotalSpace());
     this.limitBytes = limitBytes;
@@ -123,7 +120,7 @@ public final class FileDisk implements Disk {
     } catch (IOException e) {
       forget(name); // Not all that was claimed has been written.
       grewTo(name, path(name).toFile().length());
-      throw noted(e, name);
+      throw errors.noted(e, name);
     }
   }
 
@@ -135,14 +132,19 @@ public final class FileDisk implements Disk {
       force(requireNonNull(file.getParent()));
     } catch (NoSuchFileException e) {
       // A file that is synced in the background may have been deleted meanwhile.
-      throw Files.isDirectory(root) ? e : noted(e);
+      throw Files.isDirectory(root) ? e : errors.noted(e);
     } catch (IOException e) {
-      throw noted(e);
+      throw errors.noted(e);
     }
   }
 
   @Override
   public void read(String name, long position, MemorySegment into) throws IOException {
+    errors.checked(() -> readCached(name, position, into), () -> readCached(PROBE, 0, oneByte()));
+  }
+
+  private MemorySegment readCached(String name, long position, MemorySegment into)
+      throws IOException {
     try (FileChannel file = FileChannel.open(root.resolve(name))) {
       for (long done = 0; done < into.byteSize(); ) {
         MemorySegment slice =
@@ -154,11 +156,14 @@ public final class FileDisk implements Disk {
         done += count;
       }
     }
+    return into;
   }
 
   @Override
   public void readUncached(String name, long position, MemorySegment into) throws IOException {
-    if (!directReads.read(root.resolve(name), position, into)) {
+    if (!errors.checked(
+        () -> directReads.read(path(name), position, into),
+        () -> directReads.read(path(PROBE), 0, oneByte()))) {
       read(name, position, into);
     }
   }
@@ -170,7 +175,7 @@ public final class FileDisk implements Disk {
     } catch (NoSuchFileException deletedMeanwhile) {
       throw deletedMeanwhile;
     } catch (IOException e) {
-      throw noted(e, to);
+      throw errors.noted(e, to);
     }
     unmapper.renamed(from, to);
     Long replaced = sizes.put(to, Objects.requireNonNullElse(sizes.remove(from), 0L));
@@ -179,6 +184,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public MemorySegment map(String name) throws IOException {
+    return errors.checked(() -> mapFile(name), () -> mapFile(PROBE));
+  }
+
+  private MemorySegment mapFile(String name) throws IOException {
     try (FileChannel file = FileChannel.open(root.resolve(name))) {
       MemorySegment mapping =
           file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
@@ -191,7 +200,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long size(String name) throws IOException {
-    return Files.size(root.resolve(name));
+    return errors.checked(() -> Files.size(path(name)), () -> Files.size(path(PROBE)));
   }
 
   @Override
@@ -223,14 +232,18 @@ public final class FileDisk implements Disk {
   @Override
   public long revision(String name) throws IOException {
     // Unlike the time of modification, the time of change cannot be set back.
-    Map<String, Object> file = Files.readAttributes(root.resolve(name), "unix:ctime,size");
+    Map<String, Object> file =
+        errors.checked(
+            () -> Files.readAttributes(path(name), "unix:ctime,size"),
+            () -> Files.size(path(PROBE)));
     return ((FileTime) requireNonNull(file.get("ctime"))).to(TimeUnit.NANOSECONDS)
         + (long) requireNonNull(file.get("size"));
   }
 
   @Override
   public void delete(String name) throws IOException {
-    if (Files.deleteIfExists(root.resolve(name))) {
+    if (errors.checked(
+        () -> Files.deleteIfExists(path(name)), () -> Files.deleteIfExists(path(PROBE)))) {
       unmapper.deleted(name);
     }
     forget(name);
@@ -243,19 +256,10 @@ public final class FileDisk implements Disk {
     } catch (NoSuchFileException absent) {
       return List.of();
     } catch (UncheckedIOException e) {
-      throw notedOfListing(requireNonNull(e.getCause()));
+      throw errors.notedOfListing(requireNonNull(e.getCause()));
     } catch (IOException e) {
-      throw notedOfListing(e);
+      throw errors.notedOfListing(e);
     }
-  }
-
-  /** A node that cannot list its files does not know what it has, and can serve none of them. */
-  private IOException notedOfListing(IOException failure) {
-    if (failure instanceof NotDirectoryException || failure instanceof AccessDeniedException) {
-      onLoss.accept(failure);
-      return failure;
-    }
-    return noted(failure);
   }
 
   /**
@@ -334,32 +338,25 @@ public final class FileDisk implements Disk {
     try {
       return volume.getUsableSpace();
     } catch (IOException e) {
-      throw noted(e);
+      throw errors.noted(e);
     }
-  }
-
-  IOException noted(IOException failure) {
-    return noted(failure, root);
-  }
-
-  /** For a failure to change this file. A wrong permission on the file alone is no loss. */
-  IOException noted(IOException failure, String name) {
-    Path folder = requireNonNull(root.resolve(name).getParent());
-    return noted(failure, Files.isDirectory(folder) ? folder : root);
-  }
-
-  private IOException noted(IOException failure, Path folder) {
-    if (failure instanceof NoSuchFileException
-        || BROKEN.stream().anyMatch(failure.toString()::contains)
-        || !Files.isWritable(folder)) {
-      onLoss.accept(failure);
-    }
-    return failure;
   }
 
   private static void force(Path path) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
       file.force(true);
     }
+  }
+
+  IOException noted(IOException failure) {
+    return errors.noted(failure);
+  }
+
+  IOException noted(IOException failure, String name) {
+    return errors.noted(failure, name);
+  }
+
+  private static MemorySegment oneByte() {
+    return MemorySegment.ofArray(new byte[1]);
   }
 }
