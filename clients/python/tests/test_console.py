@@ -3,6 +3,7 @@
 import csv
 import os
 import signal
+import zlib
 
 import pytest
 from support import ENDLESS, copying, counting, eventually
@@ -306,3 +307,17 @@ def test_no_page_is_too_wide_and_no_id_is_clipped(browser, cluster, width):
         browser.go(page)
         browser.sees(*sign)
         assert browser.clipped() == [], page
+
+
+def test_the_console_remembers_how_far_its_cluster_has_got(browser, plain):
+    browser.sign_in(plain)
+    prefix = "position " + plain.status()["cluster_id"]
+    seen = browser.driver.execute_script("return localStorage.getItem(arguments[0])", prefix)
+    fields = f"{seen.split('.')[0]}.{'0' * 15}1.{10**12}"
+    of_another_history = f"{fields}.{zlib.crc32(fields.encode())}"
+    browser.driver.execute_script("localStorage.setItem(...arguments)", prefix, of_another_history)
+    ask = "return import('api.js').then((api) => api.get('datasets')).catch((e) => e.message)"
+    try:
+        eventually(lambda: "has seen decisions" in browser.driver.execute_script(ask))
+    finally:
+        browser.driver.execute_script("Storage.prototype.setItem = () => {}; localStorage.clear()")

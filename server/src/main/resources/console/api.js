@@ -3,6 +3,7 @@
 
 import { bindToNode, concealed, expectedProof, isSafeToAsk, isTokenOf } from "./bound-token.js";
 import { checkedFetch } from "./checksum.js";
+import { notePosition, positionHeader } from "./position.js";
 
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
@@ -124,7 +125,11 @@ async function withToken(origin, signal, send) {
 /** Given the whole token, it believes only a reply that is from a node. */
 async function ask(origin, path, bearer, request, whole) {
   const challenge = newRequestId();
-  const headers = { Authorization: `Bearer ${encodeURI(bearer)}`, "Accrete-Challenge": challenge };
+  const headers = {
+    Authorization: `Bearer ${encodeURI(bearer)}`,
+    "Accrete-Challenge": challenge,
+    ...positionHeader(),
+  };
   const url = new URL(`${origin}/api/v1/${path}`);
   const sent = await concealed(whole, bearer, url, { ...request, headers });
   const response = await checkedFetch(sent.url, sent.request);
@@ -133,6 +138,7 @@ async function ask(origin, path, bearer, request, whole) {
   if (unproven && response.status !== UNAUTHENTICATED) {
     throw new Error(NOT_A_NODE);
   }
+  if (response.ok) notePosition(response);
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Refusal(response.status, answer), { unproven });
   return answer;

@@ -28,7 +28,7 @@ export async function checkedFetch(address, request) {
 }
 
 /** In decimal. */
-function crc32(...pieces) {
+export function crc32(...pieces) {
   let crc = -1;
   for (const piece of pieces) {
     for (const byte of piece) crc = (crc >>> 8) ^ CRC_TABLE[(crc ^ byte) & 0xff];

@@ -76,7 +76,8 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
         : Optional.of(
             "this client has seen decisions that the cluster lacks, so the cluster was restored"
                 + " from a backup, or is one of two copies. Its operator should start the right"
-                + " one, or run `accrete recover`. To use it as it is, delete ~/.accrete/seen");
+                + " one, or run `accrete recover`. To use it as it is, delete ~/.accrete/seen,"
+                + " or for the console, the browser's stored data");
   }
 
   /** For the operator, of a node whose position this history lacks. */

@@ -242,10 +242,11 @@ final class HttpConnection {
                 "authorization",
                 BoundToken.CHALLENGE,
                 HttpChecksum.HEADER,
+                SeenPosition.HEADER,
                 RequestCipher.HEADER))
         .set(
             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
-            BoundToken.PROOF + ", " + HttpChecksum.HEADER)
+            String.join(", ", BoundToken.PROOF, HttpChecksum.HEADER, SeenPosition.HEADER))
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     proof.ifPresent(each -> response.headers().set(BoundToken.PROOF, each));
     position.ifPresent(each -> response.headers().set(SeenPosition.HEADER, each.text()));
