@@ -123,6 +123,24 @@ def test_nothing_is_appended_to_what_is_left_of_a_forgotten_run(
         cluster.load_simulation(name, run, snapshots=7, append=True)
 
 
+def test_a_restore_into_a_simulation_adds_nothing_to_its_run(
+    cluster: Any, allowed: Path, run: Path, name: str
+) -> None:
+    cluster.load_simulation(name, run, snapshots="3-6")
+    for relation in ("member", "catalogue"):
+        cluster.drop(name, relation)
+        cluster.load_simulation(name + relation, run, snapshots="3-4")
+        for other in origins(cluster, name + relation).keys() - {relation}:
+            cluster.drop(name + relation, other)
+        cluster.backup(name + relation, allowed / "backups" / (name + relation))
+    with pytest.raises(accrete.InputError, match="other snapshots"):
+        cluster.restore(name, allowed / "backups" / (name + "member"))
+    cluster.restore(name, allowed / "backups" / (name + "catalogue"))
+    rows = stored_rows(cluster, name, "catalogue")
+    cluster.drop_snapshots(name, 3)
+    assert stored_rows(cluster, name, "catalogue") == rows
+
+
 def test_a_restore_keeps_a_relation_refused_whose_input_was_dropped(
     cluster: Any, allowed: Path, name: str
 ) -> None:

@@ -255,6 +255,12 @@ public final class DatasetManager {
         request.simulation().isPresent() || !request.removedSnapshots().isEmpty()
             ? RowOrigin.SIMULATED
             : RowOrigin.LOADED;
+    boolean joinsAnotherRun =
+        request.simulation().isEmpty()
+            && state
+                .find(DatasetEntry.class, request.dataset())
+                .flatMap(DatasetEntry::simulation)
+                .isPresent();
     List<Addition> additions = new ArrayList<>();
     for (int i = 0; i < tables.size(); i++) {
       RelationSchema schema = request.relations().get(i);
@@ -275,7 +281,10 @@ public final class DatasetManager {
               Optional.ofNullable(keys.get(schema.relation()))
                   .or(() -> filtered.flatMap(DatasetEntry.StoredRelation::clusterBy)),
               replaced.isPresent(),
-              restored.map(RelationHistory::origin).orElse(origin),
+              restored
+                  .map(RelationHistory::origin)
+                  .filter(own -> !(own.followsSimulation() && joinsAnotherRun))
+                  .orElse(origin),
               restored.isPresent()));
     }
     return additions;

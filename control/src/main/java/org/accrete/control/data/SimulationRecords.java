@@ -47,6 +47,13 @@ final class SimulationRecords {
     if (kept.isEmpty() && load.simulation().get().skipped().isEmpty()) {
       dataset.ifPresent(found -> requireNoneOfForgottenRun(found, load.relations()));
     }
+    if (!load.histories().isEmpty()
+        && kept.filter(run -> !run.numbers().equals(load.simulation().get().added().numbers()))
+            .isPresent()) {
+      throw Refusal.badRequest(
+          "the backup has other snapshots than data set %s; restore it under a name of its own"
+              .formatted(load.dataset()));
+    }
     SimulationRecord merged;
     try {
       merged = load.simulation().get().addedTo(kept, relations);

@@ -27,6 +27,7 @@ class DiskOperationsTest {
     Path source = Path.of("src/test/resources/faulty-disk.c").toAbsolutePath();
     shell.script("gcc -shared -fPIC -o faulty.so %s -ldl".formatted(source)).expect(0);
     faulty().json("cluster start --dir cluster --nodes 4 --threads 1 --memory 512M");
+    shell.json("generate graph --rows 1k --dataset kept");
   }
 
   @AfterAll
