@@ -1,9 +1,11 @@
-# The status calls intact answers lost
+# The status called intact answers lost
 
-**Found by** an independent review of 7143d708. It is open, and no fix has been tried.
+**Found by** an independent review of 7143d708.
 
-**How it shows.** After two disks were lost, the status told the operator to delete 37 intact answers beside three lost ones.
+**How it showed.** After two disks were lost, the status told the operator to delete 37 intact answers beside three lost ones.
 
-**Cause.** Small answers share a table, and nodes report what is lost by table. A fix must also take a lost file out of its table once its answers are deleted.
+**Cause.** Small answers share a table, and nodes reported what was lost by table.
 
-**Test.** `SmallQueriesTest.onlyTheAnswerWhoseFileIsLostIsCalledLost`, which is expected to fail.
+**Fix.** Nodes name the lost parts. A shared table also loses each file with the last answer in it, so deleting the lost answers ends the fault.
+
+**Test.** `SmallQueriesTest.onlyTheAnswerWhoseFileIsLostIsCalledLost`.

@@ -11,6 +11,6 @@
 | One partition must fit in memory | That is P68's own condition. Beyond it the partition is still spilled and verified at every read, so the query is slow and not wrong. |
 | Repartitioning and restoring lose a relation's clustering | P21, P24 and P106 are about rows. The next query builds an index and keeps it, as for any relation that was never clustered. |
 
-**Fix.** None.
+**Fix.** None at the time. The second [has since been fixed](busy-cluster-never-repartitions.md).
 
 **Test.** For the first, the drills `DISKS_FILLED_BY_ONE_QUERY` (at most 15 seconds from full to failed, alone, and no partition moves) and `DISKS_TOO_SMALL_FOR_COMPONENTS`. For the second and the last, `GROWN_AND_SHRUNK` and `RepartitioningTest`. For the third, the drill `ROT_IN_SPILLS`, in which a node's budget is one byte.

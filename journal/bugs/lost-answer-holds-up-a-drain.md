@@ -1,9 +1,14 @@
-# A lost answer holds up a drain
+# A lost answer held up a drain
 
-**Found by** a tester of 7143d708. It is open, and no fix has been tried.
+**Found by** a tester of 7143d708.
 
-**How it shows.** While part of an old answer is on no node, `cluster drain` does not return. Compaction and repartitioning wait too.
+**How it showed.** While part of an old answer was on no node, `cluster drain` did not return. Compaction and repartitioning waited too.
 
-**Cause.** They wait until no partition lacks a copy, and that count includes parts that nobody can supply.
+**Cause.** They wait until no partition lacks a copy, and that count included parts that nobody can supply.
 
-**Test.** `ReplicationTest.aLostAnswerHoldsUpNoDrain`, which is expected to fail.
+**Fix.** Each node reports the partitions that lack more than lost parts of answers and data sets, and only those count. The status stays degraded through its warning.
+The leader could have excused whole tables, but a drain would then have taken the last copies of a table's other parts.
+
+**Cost.** `partitions_under_replicated` no longer counts lost data, which has its own metric. A node that lacks over 1,024 lost parts does not look for all of them, so the wait remains until they are dropped.
+
+**Test.** `ReplicationTest.aLostAnswerHoldsUpNoDrain`.

@@ -17,7 +17,7 @@ Letting a client's position stop the cluster, as a node's does, would let any an
 
 **What cannot be fixed.** Take a whole copy that cannot reach its original, and a client that has never used either. The copy holds the very bytes that the original held at its last restart, and is sent the same messages.
 The original had to serve then, so the copy serves now. Only an authority outside the cluster could tell them apart. An image that still runs release 0.1 checks nothing either.
-A client's position is that of the node that answered it, which can be a few milliseconds behind the leader. The console and plain HTTP clients remember no position.
+A client's position is that of the node that answered it, which can be a few milliseconds behind the leader. The console keeps its position in the browser's storage (`test_the_console_remembers_how_far_its_cluster_has_got`). A plain HTTP client that sends none is a client that has never used either.
 
 **Cost.** A one-host cluster of release 0.1 that is run with `accrete node` needs the file once. A deliberate restore of everything needs `recover`, or each user's consent. Clients rewrite one small file when the position advances.
 

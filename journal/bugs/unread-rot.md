@@ -12,5 +12,10 @@ Any code has a bound. A copy that loses two even or two odd pages of a stripe, o
 
 **Test.** `DamagedFilesTest.heavyRotAndThenTheLossOfTheOtherMachine` and the five after it, `theScrubberGetsThroughManySmallFilesAtItsPace`, `aFlippedBitInTheLastCopyIsCorrected` and `ParityFileTest`. The tests that need a copy to be beyond its own repair now delete its parity first. The simulator lets another host lose its data after rot, and the fault runner no longer restarts a node that has rotted. The three drills in which a query must meet rot keep the old ten minutes, or the scrubber would get there first.
 
-**What stays open.** A part with two copies is still lost to such rot and a lost machine: an answer, anything under `--copies 2`, or a load whose third copy is pending or does not fit.
-Acknowledging only at three copies has not been tried. `DamagedFilesTest.theSameWithTwoCopies` is expected to fail.
+**Acknowledging at three copies.** Answers, and loads whose third copy was pending, still had two. Loads, saves and queries now wait for every cold replica that reports that it is fetching their tables (`LastCopies`).
+A replica that is sick or nearly full, or has put a copy off after a loss, is not waited for. Cold replicas fetch the newest table first. Files of small answers get a third copy too, but nothing waits for it.
+`ReplicationTest.loadsSavesAndAnswersWaitForAThirdCopyThatIsUnderWay` shows it.
+
+It costs half as much disk again for answers, and one more copy before each acknowledgement, which has not been timed. At first one tiny answer's copy emptied the whole index cache of a full disk (`DISKS_FILLED_BY_INDEXES`), so indexes now go one at a time.
+
+**What remains.** Where only two copies can exist, heavy rot in one and the loss of the other leave none. `DamagedFilesTest.theSameWithTwoCopies` is expected to fail.

@@ -39,3 +39,9 @@ The shared file system is a local one, so a lost machine's locks are freed at on
 - A last checkpoint before the stop. The running stage loses what it would lose in a crash of every node.
 
 `--requeue` is off by default, because a script that never ends would use up the analyst's hours.
+
+## One file system
+
+If the shared file system fails, every copy goes with it. No placement avoids that: between two jobs the cluster has no machines, so only what the user names as lasting storage can hold its data. A second such place is what a backup is.
+
+NFS was to be tried on loopback, but the test machine's kernel has no client for it.

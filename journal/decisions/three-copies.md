@@ -89,7 +89,7 @@ A cluster of the previous release, with 233 parts of loaded and saved data, had 
   The seed passed in that comparison, only because other changes had moved its schedule. [That drill's margin](runs-of-crashes.md) is as thin as it was.
 
 ## What is still open
-Answers have two copies, so the loss of two hosts can cost one. Heavy rot and a lost machine still lose a part if both strike before its third copy is made.
+Answers and new loads [have since been given their third copy before they are acknowledged](../bugs/unread-rot.md).
 With three unequal racks, the smallest holds a copy of everything. None of this was run on more than one machine.
 
 ## The cost on a quiet machine
