@@ -146,6 +146,8 @@ public final class Charges {
             RunningStage _,
             UncopiedStage _,
             OpenAnswerTable _,
+            DatasetRecord _,
+            LostDecisions _,
             Epoch _,
             IdCounters _,
             FixedPartitions _,

@@ -61,8 +61,9 @@ class DiskOperationsTest {
           timeout 60 accrete load %1$s -e '.decl a(x: number) .input a' -F . >/dev/null &&
             timeout 60 accrete query --dataset %1$s -e '?- a(x), a(x + 19990).' -D - &&
             accrete drop %1$s >/dev/null
-          """;
-      assertEquals(10, shell.script(work.formatted(fault)).expect(0).out().lines().count());
+          """
+              .formatted(fault);
+      assertEquals(10, shell.script(work).expect(0).out().lines().count());
       shell.until(
           "cluster status",
           now ->

@@ -30,7 +30,7 @@ final class VersionFlaws {
           new Flaw(
               "DROP_COMMITS_BEFORE_THE_THIRD_COPY",
               drill("THREE_COPIES_THROUGH_A_DROP"),
-              edit("LoadClustering", "&& !rewritten.isEmpty()", "&& false")),
+              edit("LoadClustering", "&& lastCopies.areUnderWay(finalTables(load))", "&& false")),
           new Flaw(
               "TWO_VERSIONS_SHARE_THEIR_TOMBSTONES",
               drill("TAGS_AMONG_REFRESHES"),
