@@ -20,4 +20,7 @@ Under a smaller limit, the log can still outgrow its margin while `store/` is fu
 
 So it mends no small limit, and under a larger one an upgrade would delete answers, to cure a defect that loses nothing. It was not kept.
 
-**Test.** `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.
+**A fix of the worse half.** The leader now refuses a program that takes over 16 KiB with its facts, unless most coordinators' limits leave room for twice the catalogue. That deletes nothing.
+On the lone node with `--disk 32M`, programs of 1 MB were refused from before the ninth on, the folder stayed at 27 MiB, and a small query still ran. The log can still outgrow its margin while `store/` is full.
+
+**Test.** `LogRoomTest`, `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.

@@ -14,6 +14,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
@@ -33,6 +34,7 @@ public final class DatasetBudget {
   private static final long MOST_BYTES = 128 << 20;
 
   private static final long LEAST_SAMPLE_BYTES = 4 << 10;
+  private static final long LARGE_PROGRAM_BYTES = 16 << 10;
   private static final long RECOUNT_MILLIS = 1_000;
 
   private final WorkingState workingState;
@@ -67,6 +69,30 @@ public final class DatasetBudget {
   /** Refuses a query of an analyst whose answers take their share. */
   public void checkRoomForAnswer(Caller caller) {
     checkDisks(caller, answerFiles, "answers");
+  }
+
+  /**
+   * Refuses a large program unless most coordinators' disks can take it and their next snapshot.
+   * The log itself is never refused, since a drop needs it.
+   */
+  public void checkRoomInLog(long bytes) {
+    if (bytes < LARGE_PROGRAM_BYTES) {
+      return;
+    }
+    long neededBytes = 2 * (state.heapBytes() + bytes);
+    List<DiskUsage> disks =
+        state.view().live().stream()
+            .filter(Member::coordinator)
+            .flatMap(member -> replicaTracker.disk(member.id()).stream())
+            .toList();
+    if (2 * disks.stream().filter(disk -> disk.capacityBytes() < neededBytes).count()
+        > disks.size()) {
+      throw Refusal.failed(
+          ("the disks are too small: with this program and its facts, the coordinators' log needs"
+               + " %d MiB more; drop some queries, load the facts into a data set, or give the"
+               + " nodes more --disk")
+              .formatted(Math.ceilDiv(neededBytes, 1 << 20)));
+    }
   }
 
   /** Counts again before it refuses, since something may just have been dropped. */

@@ -329,6 +329,7 @@ public final class QueryManager implements ClusteringQueries {
     SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
     datasets.budget().checkRoomForAnswer(caller);
     budget.checkRoomForAnswer(caller.analyst());
+    datasets.budget().checkRoomInLog(request.bytes());
     QueryLimitPolicy.check(caller, request, stored, state);
     return add(caller, request, compiled, binding, target, notes, atMillis);
   }

@@ -1,0 +1,32 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Optional;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DiskUsage;
+import org.junit.jupiter.api.Test;
+
+class LogRoomTest extends QueryScenario {
+  private static final String LARGE = REACH + "// " + "x".repeat(900_000);
+
+  @Test
+  void aLargeProgramIsRefusedUnlessTheLogHasRoomForItAndASnapshot() {
+    cluster.disk = new DiskUsage(0, 6 << 20, Optional.empty());
+    cluster.pass(1000);
+    int accepted = 0;
+    while (accepted < 10
+        && cluster.ask(new LeaderRequest.Submit(ADA, request(LARGE + accepted)), LeaderReply.class)
+            instanceof LeaderReply.Queries) {
+      accepted++;
+    }
+    assertTrue(accepted >= 1 && accepted <= 3, accepted + " were accepted");
+    assertEquals(
+        QueryState.COMPLETE,
+        finish(submit(ADA, request(".decl a(x: number) .output a a(1)."))).state());
+  }
+}
