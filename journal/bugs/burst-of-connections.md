@@ -12,6 +12,17 @@ connection, and waited for that thread to get a processor. Its own work took up 
 twice in two runs, with little to spare, and the old code failed once more. On two cores three of five requests still fail: a node cannot tell whose a connection is
 until it has taken and read it, and all before it.
 
-**Cost.** One more thread, and up to 512 more connections that hold their first read while they wait.
+**A second fix.** `AcceptQueue` empties the backlog, which is cheap, and has the newest and the oldest connections set up in turn.
+The same burst was sent to 16 nodes on two cores, and ten seconds later four nodes were asked for `/health` and four for the data sets. These are the seconds of one run of each build:
 
-**Test.** `ThreadStarterTest`. For what is open, `ConnectionBurstTest` is expected to fail.
+| | `/health` | the data sets |
+| --- | --- | --- |
+| before | 31, 23, 17, 18 | 43, 43, 43, 40 |
+| after | 0.5, 0.8, 0.5, 1.8 | 33, 21, 18, 18 |
+
+So a connection no longer waits behind the burst. A request that needs the leader is still slow when each node has an eighth of a core, and in another run none was answered in 20 s.
+Each analyst's calls to the leader already have a window of their own, and the rest was not traced.
+
+**Cost.** One more thread, up to 512 more connections that hold their first read while they wait, and up to 1,024 more open sockets.
+
+**Test.** `ThreadStarterTest` and `ConnectionBurstTest`.

@@ -21,6 +21,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Errors;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.BindException;
@@ -45,6 +46,14 @@ import org.accrete.server.security.NodeTls;
  */
 final class Sockets implements AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
+
+  /** Only a failure's message tells a refusal, and the system writes it in the user's language. */
+  private static final String REFUSED =
+      EPOLL
+          ? String.valueOf(
+              Errors.newIOException("", Errors.ERROR_ECONNREFUSED_NEGATIVE).getMessage())
+          : "refused";
+
   private static final int BACKLOG = 4096;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
@@ -134,6 +143,7 @@ final class Sockets implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.AUTO_READ, false)
+            .handler(new AcceptQueue())
             .childOption(ChannelOption.ALLOCATOR, BUFFERS)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -158,7 +168,7 @@ final class Sockets implements AutoCloseable {
   /** Tells a refusal from a timeout or a missing route, which say nothing about the process. */
   static boolean isRefusal(Throwable cause) {
     return cause instanceof ConnectException
-        && String.valueOf(cause.getMessage()).contains("refused");
+        && String.valueOf(cause.getMessage()).contains(REFUSED);
   }
 
   @Override

@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.TestPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,10 +25,7 @@ class ConnectionBurstTest {
   @Test
   void aClientDoesNotWaitBehindABurstThatTheNodeHasNotYetTaken() throws Exception {
     int takenBefore = takenBeforeTheLast();
-    ExpectedFailure.of(
-        "bugs/burst-of-connections.md",
-        "waited behind",
-        () -> assertTrue(takenBefore < 20, "it waited behind " + takenBefore + " connections"));
+    assertTrue(takenBefore < 20, "it waited behind " + takenBefore + " connections");
   }
 
   /** The event loops are held, as if they had no processor, until every client has connected. */
