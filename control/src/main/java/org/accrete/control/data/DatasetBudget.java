@@ -89,8 +89,8 @@ public final class DatasetBudget {
         > disks.size()) {
       throw Refusal.failed(
           ("the disks are too small: with this program and its facts, the coordinators' log needs"
-               + " %d MiB more; drop some queries, load the facts into a data set, or give the"
-               + " nodes more --disk")
+                  + " %d MiB more; drop some queries, load the facts into a data set, or give the"
+                  + " nodes more --disk")
               .formatted(Math.ceilDiv(neededBytes, 1 << 20)));
     }
   }
