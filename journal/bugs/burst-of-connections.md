@@ -23,6 +23,8 @@ The same burst was sent to 16 nodes on two cores, and ten seconds later four nod
 So a connection no longer waits behind the burst. A request that needs the leader is still slow when each node has an eighth of a core, and in another run none was answered in 20 s.
 Each analyst's calls to the leader already have a window of their own, and the rest was not traced.
 
+The first version paused for a microsecond between set-ups. Netty skips its poll for a task that falls due just then, so the backlog looked empty, and the test failed 8 times in 60. With no delay it passed 240 times in 240.
+
 **Cost.** One more thread, up to 512 more connections that hold their first read while they wait, and up to 1,024 more open sockets.
 
 **Test.** `ThreadStarterTest` and `ConnectionBurstTest`.

@@ -88,7 +88,8 @@ final class AcceptQueue extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** The loop polls before a task that is due, but not before one that falls due as it looks. */
   private static void afterNextReads(EventExecutor loop, Runnable task) {
-    loop.schedule(task, 1, TimeUnit.MICROSECONDS);
+    loop.schedule(task, 0, TimeUnit.NANOSECONDS);
   }
 }
