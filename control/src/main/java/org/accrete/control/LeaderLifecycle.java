@@ -2,6 +2,8 @@ package org.accrete.control;
 
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.port.HistoryPosition;
@@ -12,10 +14,19 @@ import org.jspecify.annotations.Nullable;
  * Makes a {@link Leader} whenever consensus says that this coordinator leads, and ends it after.
  */
 final class LeaderLifecycle {
+  private static final int TIMEOUTS_TO_CONFIRM = 2;
+
+  private record Confirmation(OptionalLong term, long askedAt, CompletableFuture<Void> outcome) {
+    boolean succeeded() {
+      return outcome.state() == Future.State.SUCCESS;
+    }
+  }
+
   private final LeaderContext context;
   private final TreeNode treeNode;
 
   private @Nullable Leader leader;
+  private @Nullable Confirmation confirmation;
   private long term;
   private long termsLed;
   private boolean handedOver;
@@ -74,11 +85,27 @@ final class LeaderLifecycle {
 
   /** Whether the log includes the last state that this node acted on. */
   private boolean mayLead(long now) {
-    reasonNotToLead =
+    Optional<String> reason =
         reasonIfLogLacks(treeNode.sharedState().position())
             .or(() -> context.folder().recordedElsewhere().flatMap(this::reasonIfLogLacks));
     retryAt = now + context.timings().heartbeatNanos();
-    return reasonNotToLead.isEmpty();
+    confirmation = reason.isEmpty() ? null : confirmation;
+    reasonNotToLead = reason.filter(_ -> isConfirmed(now));
+    return reason.isEmpty();
+  }
+
+  /** A deposed leader's log lacks its successor's decisions, and no folder is to blame for that. */
+  private boolean isConfirmed(long now) {
+    OptionalLong leading = context.consensus().leadingTerm();
+    if (confirmation == null
+        || !confirmation.term().equals(leading)
+        || (!confirmation.succeeded()
+            && now - confirmation.askedAt()
+                > TIMEOUTS_TO_CONFIRM * context.timings().silenceNanos())) {
+      confirmation = new Confirmation(leading, now, context.consensus().confirm());
+      return false;
+    }
+    return confirmation.succeeded();
   }
 
   private Optional<String> reasonIfLogLacks(HistoryPosition position) {
