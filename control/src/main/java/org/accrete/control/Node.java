@@ -344,7 +344,8 @@ public final class Node implements Network.Receiver {
                   treeNode.sharedState().firstVersion(),
                   folder.lastSeen().coordinators(),
                   committedState.idleNanos(),
-                  wallClock.millis()));
+                  wallClock.millis(),
+                  health.keepsPausing()));
 
       case ControlMessage.ProbeReply reply -> {
         if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {

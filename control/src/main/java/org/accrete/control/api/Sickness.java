@@ -9,6 +9,8 @@ import org.accrete.core.wire.Tag;
  * @param relieved whether its work has been taken away, which the cluster cannot always afford
  */
 public record Sickness(@Tag(1) Resource resource, @Tag(2) String reason, @Tag(3) boolean relieved) {
+  public static final String KEEPS_PAUSING = "it keeps pausing";
+
   /** What can be slow. Slow processors make the others seem slow too. */
   public enum Resource {
     @Tag(1)

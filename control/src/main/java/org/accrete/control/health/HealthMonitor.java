@@ -111,6 +111,10 @@ public final class HealthMonitor {
     }
   }
 
+  public boolean keepsPausing() {
+    return processors.keepsPausing();
+  }
+
   /** Must be called at least once a heartbeat. */
   public void step(ClusterView view) {
     long now = clock.nanos();

@@ -47,6 +47,10 @@ final class ProcessorGauge {
     if (gapNanos > SpeedTest.DURATION_NANOS) {
       pausingSince = pauses++ == 0 ? now - gapNanos : pausingSince;
       pausingUntil = now + Math.min(gapNanos / RUNNING_DIVISOR, LONGEST_GAP_NANOS);
+    } else if (pauses > 0) {
+      // Brief pauses begin no run, but the node is not running during them either.
+      pausingUntil =
+          Math.min(pausingUntil + gapNanos + gapNanos / RUNNING_DIVISOR, now + LONGEST_GAP_NANOS);
     }
     awakeAt = now;
   }

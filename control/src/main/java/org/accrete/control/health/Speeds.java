@@ -1,6 +1,7 @@
 package org.accrete.control.health;
 
 import java.util.Locale;
+import org.accrete.control.api.Sickness;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.message.HealthMessage.TestResult;
 import org.accrete.core.env.NodeId;
@@ -28,7 +29,7 @@ final class Speeds {
     return switch (resource) {
       case PROCESSOR ->
           stalledSeconds > 0
-              ? "it keeps pausing"
+              ? Sickness.KEEPS_PAUSING
               : "its processors run at %d%% of the others' speed"
                   .formatted(Math.round(100 * result.rate() / others));
       case DISK ->

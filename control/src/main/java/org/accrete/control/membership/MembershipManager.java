@@ -183,7 +183,9 @@ public final class MembershipManager {
       }
       detector.replaced(from);
 
-      joinRequests.probeAnswered(from, incarnation, workingState.millis());
+      if (!reply.keepsPausing() || !sickNodes.keepOutForPausing(from, incarnation)) {
+        joinRequests.probeAnswered(from, incarnation, workingState.millis());
+      }
     }
   }
 

@@ -101,6 +101,24 @@ final class SickNodes implements FailSlowDetector.Listener {
         && rebalancer.canDoWithout(node);
   }
 
+  /**
+   * Takes an evicted process at its word that it keeps pausing, and says whether it stays out. It
+   * would otherwise be given partitions in the moment before its first test.
+   */
+  boolean keepOutForPausing(NodeId node, long incarnation) {
+    Member member = state.find(Member.class, node.address()).orElse(null);
+    if (member == null || member.identity().incarnation() != incarnation) {
+      return false;
+    }
+    if (!member.isRelieved() && rebalancer.canDoWithout(node)) {
+      Sickness sickness = new Sickness(Sickness.Resource.PROCESSOR, Sickness.KEEPS_PAUSING, true);
+      workingState.put(member.withSickness(Optional.of(sickness)));
+      workingState.logAfterCommit("node " + node + " is sick: " + sickness.reason());
+    }
+    asking.remove(node);
+    return keepsOut(member.identity());
+  }
+
   /** For the operator. A node that is down counts as sick only while it keeps asking to join. */
   Optional<Sickness> sicknessOf(Member member) {
     Asking spell = asking.get(member.id());

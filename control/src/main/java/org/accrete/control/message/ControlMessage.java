@@ -71,6 +71,7 @@ public sealed interface ControlMessage {
    * @param firstVersion that of its folder when it started, or else the first that it was sent
    * @param coordinators those of that state
    * @param idleNanos since it last applied a change from the log, or else since it started
+   * @param keepsPausing whether it has hardly run between its last pauses
    */
   record ProbeReply(
       long incarnation,
@@ -78,7 +79,8 @@ public sealed interface ControlMessage {
       long firstVersion,
       List<NodeId> coordinators,
       long idleNanos,
-      long wallMillis)
+      long wallMillis,
+      boolean keepsPausing)
       implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */

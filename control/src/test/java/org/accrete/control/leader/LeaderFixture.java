@@ -542,7 +542,8 @@ final class LeaderFixture implements Consensus {
               folders.getOrDefault(to, HistoryPosition.NONE).version(),
               remembered,
               peersIdleNanos,
-              clock.millis() + peerWallErrorMillis.getOrDefault(to, 0L)));
+              clock.millis() + peerWallErrorMillis.getOrDefault(to, 0L),
+              false));
     }
   }
 
