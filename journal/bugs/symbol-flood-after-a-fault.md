@@ -20,7 +20,9 @@ All these runs shared four busy cores, and were not made in turns. The run on ma
 
 We did not build two simpler bounds. A fixed multiple of the heap could fail a sound query after several crashes. One in proportion to a node's partitions could fail a skewed one.
 
-**Still open.** A node that first hears of a stage after the fault does not know who would have owned each partition, so each has a whole allowance. A flood that is spread over all partitions then still
-takes up to a dozen heaps on each node.
+**A second fix.** A node that first heard of a stage after the fault did not know who would have owned each partition, so each had a whole allowance, and a flood took up to a dozen heaps on each node.
+The leader now logs the first owners with the stage, which takes a byte or two for each partition. A stage that begins after a fault inherits them from the one before, unless the cluster has grown.
 
-**Test.** Three cases in `SymbolLimitTest`, and a fourth that is expected to fail.
+**What is left.** They are unknown if the fault came before the query's first stage, or the leader changed between two stages. Each partition then still has a whole allowance.
+
+**Test.** The four cases in `SymbolLimitTest`. The drill `CRASH_BEFORE_MANY_SYMBOLS` shows that a sound query still completes.

@@ -135,7 +135,8 @@ final class OrdersBuilder {
         stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
         stage.suspended(),
         stage.afterFault(),
-        lostParts);
+        lostParts,
+        stage.firstOwners());
   }
 
   private static StageOrder.Snapshot snapshot(

@@ -19,7 +19,19 @@ final class OrdersBuilderTest {
     Catalogue state = new Catalogue();
     state.put(
         new RunningStage(
-            1, 1, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, suspended, false));
+            1,
+            1,
+            "ada",
+            plan,
+            0,
+            0,
+            List.of(),
+            Optional.empty(),
+            0,
+            false,
+            suspended,
+            false,
+            List.of()));
 
     StageOrder order = new OrdersBuilder(state.view()).orders(state).stages().getFirst();
 

@@ -102,7 +102,8 @@ final class PartRebuilder {
             state.history().terms().getLast().id(),
             false,
             false,
-            true);
+            true,
+            List.of());
     workingState.put(stage.withRebuild(rebuild, parts));
   }
 

@@ -16,6 +16,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
@@ -29,6 +30,7 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Statistics;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageOrder;
 
 /** The edits with which a stage starts and ends. */
 final class StageLifecycle {
@@ -122,7 +124,7 @@ final class StageLifecycle {
             .withCached(cachedTablesOf(next, planned)));
     StagePlan plan = next.stage();
     long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
-
+    boolean afterFault = !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty();
     RunningStage stage =
         new RunningStage(
             run.id(),
@@ -136,9 +138,22 @@ final class StageLifecycle {
             state.history().terms().getLast().id(),
             run.heavy,
             false,
-            !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty());
+            afterFault,
+            firstOwners(run, afterFault));
     workingState.put(stage);
     copyPolicy.started(run, stage);
+  }
+
+  /** After a fault they stay those of the last stage, unless the cluster has grown. */
+  private List<Integer> firstOwners(ActiveQuery run, boolean afterFault) {
+    List<Integer> now =
+        StageOrder.numbered(state.view().placement().stream().map(ReplicaSet::owner).toList());
+    if (!afterFault) {
+      return now;
+    } else if (run.lastFirstOwners.size() != now.size()) {
+      return List.of();
+    }
+    return Collections.max(now) > Collections.max(run.lastFirstOwners) ? now : run.lastFirstOwners;
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

@@ -20,6 +20,7 @@ import org.accrete.runtime.port.StageProgress;
  * @param heavy whether it has one of the few places for heavy queries
  * @param suspended whether it waits for such a place: it keeps its state, and fires nothing
  * @param afterFault whether its query had met a fault before the stage began
+ * @param firstOwners as in {@link org.accrete.runtime.port.StageOrder}
  */
 @Tag(6)
 public record RunningStage(
@@ -34,7 +35,8 @@ public record RunningStage(
     @Tag(20) long term,
     @Tag(21) boolean heavy,
     @Tag(22) boolean suspended,
-    @Tag(23) boolean afterFault)
+    @Tag(23) boolean afterFault,
+    @Tag(24) List<Integer> firstOwners)
     implements CatalogueEntry {
 
   /**
@@ -65,7 +67,8 @@ public record RunningStage(
         term,
         heavy,
         suspended,
-        afterFault);
+        afterFault,
+        firstOwners);
   }
 
   public RunningStage withSnapshot(Optional<PendingSnapshot> pendingSnapshot) {
@@ -81,7 +84,8 @@ public record RunningStage(
         term,
         heavy,
         suspended,
-        afterFault);
+        afterFault,
+        firstOwners);
   }
 
   public RunningStage withHeavyPlace() {
@@ -97,7 +101,8 @@ public record RunningStage(
         term,
         true,
         false,
-        afterFault);
+        afterFault,
+        firstOwners);
   }
 
   public RunningStage withSuspended(boolean value) {
@@ -113,7 +118,8 @@ public record RunningStage(
         term,
         heavy,
         value,
-        afterFault);
+        afterFault,
+        firstOwners);
   }
 
   /** Whether it is busy with a rewind. A suspended stage leaves that until it resumes. */

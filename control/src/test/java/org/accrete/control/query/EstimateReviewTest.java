@@ -40,7 +40,8 @@ class EstimateReviewTest {
           0,
           false,
           false,
-          false);
+          false,
+          List.of());
   private final EstimateReview review = new EstimateReview();
 
   @Test

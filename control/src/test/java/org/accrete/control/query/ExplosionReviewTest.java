@@ -45,7 +45,8 @@ class ExplosionReviewTest {
           0,
           false,
           false,
-          false);
+          false,
+          List.of());
 
   @Test
   void joinsBeforeARewindToTheStartDoNotCount() {

@@ -98,7 +98,7 @@ final class RemainingTimeEstimatorTest {
 
   private static RunningStage stage(long id, StagePlan plan) {
     return new RunningStage(
-        1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false, false);
+        1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false, false, List.of());
   }
 
   private static StageProgress progress(long epoch, long pending) {

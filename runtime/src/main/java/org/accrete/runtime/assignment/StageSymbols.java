@@ -11,7 +11,6 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.StageOrder;
 
@@ -32,11 +31,10 @@ final class StageSymbols {
   private final OffHeapSymbols offHeap;
   private final long mostMadeBytes;
 
-  /** By partition. Empty if this node never saw the stage before a fault. */
-  private final List<Replicas> firstPlacement;
+  private final List<Integer> firstOwners;
 
   /** By the partition's first owner, or if that is unknown by the partition. */
-  private final Map<Object, AtomicLong> madeBytes = new ConcurrentHashMap<>();
+  private final Map<Integer, AtomicLong> madeBytes = new ConcurrentHashMap<>();
 
   private volatile boolean mayInherit;
 
@@ -46,11 +44,7 @@ final class StageSymbols {
     heap = account;
     mayInherit = order.plan().onlyRepartitions();
     mostMadeBytes = mayInherit ? Long.MAX_VALUE : budget.leasableBytes();
-    boolean undisturbed =
-        !order.afterFault()
-            && order.lostParts().isEmpty()
-            && orders.epoch() == order.rewinds().getFirst().epoch();
-    firstPlacement = undisturbed ? orders.placement() : List.of();
+    firstOwners = order.firstOwners();
     int nodes = orders.members().size();
     long inMemory = mayInherit ? memory.pager().capacityBytes() / 2 : 0;
     offHeap = new OffHeapSymbols(memory, Math.max(inMemory, nodes * budget.leasableBytes()));
@@ -65,7 +59,7 @@ final class StageSymbols {
 
   /** Takes the size of the new symbols that the partition's rules make. */
   LongConsumer accountOf(int partition) {
-    Object maker = firstPlacement.isEmpty() ? partition : firstPlacement.get(partition).owner();
+    int maker = firstOwners.isEmpty() ? partition : firstOwners.get(partition);
     AtomicLong made = madeBytes.computeIfAbsent(maker, _ -> new AtomicLong());
     return bytes -> {
       if (made.addAndGet(bytes) > mostMadeBytes) {

@@ -1,8 +1,10 @@
 package org.accrete.runtime.port;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.table.Part;
 
@@ -20,6 +22,8 @@ import org.accrete.core.table.Part;
  * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
  * @param afterFault whether its query had met a fault before the stage began
  * @param lostParts if there are any, the stage has run before, and seals only these again
+ * @param firstOwners by partition, the {@link #numbered} node that would have begun the stage with
+ *     it, had its query met no fault. Empty if that is unknown
  */
 public record StageOrder(
     long id,
@@ -32,7 +36,15 @@ public record StageOrder(
     Optional<Snapshot> snapshot,
     boolean suspended,
     boolean afterFault,
-    List<Part> lostParts) {
+    List<Part> lostParts,
+    List<Integer> firstOwners) {
+  /** Numbers the nodes from 0, in the order in which they first occur. */
+  public static List<Integer> numbered(List<NodeId> owners) {
+    Map<NodeId, Integer> numbers = new HashMap<>();
+    owners.forEach(owner -> numbers.putIfAbsent(owner, numbers.size()));
+    return owners.stream().map(owner -> numbers.getOrDefault(owner, 0)).toList();
+  }
+
   /** Whether the partition is to write a part for this store, if it has any rows. */
   public boolean seals(int store, int partition) {
     return plan.stores().get(store).seal().isPresent()

@@ -103,7 +103,11 @@ final class FakeCoordinators implements StageDecisions {
             Optional.empty(),
             false,
             false,
-            List.of());
+            List.of(),
+            StageOrder.numbered(
+                IntStream.range(0, owners.size())
+                    .mapToObj(each -> replicas(each).owner())
+                    .toList()));
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
@@ -251,7 +255,8 @@ final class FakeCoordinators implements StageDecisions {
                     snapshot,
                     suspended,
                     false,
-                    List.of()))
+                    List.of(),
+                    stage.firstOwners()))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

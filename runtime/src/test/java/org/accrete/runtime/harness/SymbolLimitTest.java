@@ -11,7 +11,6 @@ import java.util.function.IntConsumer;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.harness.FakeCoordinators.Failed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,10 +34,7 @@ final class SymbolLimitTest {
 
   @Test
   void norDoThoseOfANodeThatBeganAfterTheFault() {
-    ExpectedFailure.of(
-        "bugs/symbol-flood-after-a-fault.md",
-        "the query completed",
-        () -> requireFailure(IN_EVERY_PARTITION, true));
+    requireFailure(IN_EVERY_PARTITION, true);
   }
 
   private static void requireFailure(String body, boolean faultComesFirst) {

@@ -48,7 +48,18 @@ class SmallResultCollectorTest {
     StagePlan plan = new StagePlan("stage", List.of(), List.of(ANSWER), List.of());
     StageOrder order =
         new StageOrder(
-            7, "ada", plan, Map.of(), 7, List.of(), 0, Optional.empty(), false, false, List.of());
+            7,
+            "ada",
+            plan,
+            Map.of(),
+            7,
+            List.of(),
+            0,
+            Optional.empty(),
+            false,
+            false,
+            List.of(),
+            List.of());
     StageOutput picked = pick(plan, 1, 2, 1).plus(pick(plan)).plus(pick(plan, 3));
 
     CompletableFuture<StageOutput> published = collector.publish(order, 3, picked);

@@ -71,7 +71,18 @@ class CheckpointPolicyTest {
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
     StageOrder order =
         new StageOrder(
-            1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of());
+            1,
+            "",
+            plan,
+            Map.of(),
+            1,
+            rewinds,
+            0,
+            Optional.empty(),
+            false,
+            false,
+            List.of(),
+            List.of());
     policy.observe(order, new Progress(0, INPUT_ROWS, 0, 1), 0);
     policy.observe(order, progress, seconds * SECOND);
     return policy.checkpoints();

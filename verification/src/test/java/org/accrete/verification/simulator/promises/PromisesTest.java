@@ -230,7 +230,19 @@ final class PromisesTest {
       List<Rewind> start = List.of(Rewind.start(log.size() + 1));
       RunningStage stage =
           new RunningStage(
-              ending.id(), id, "ada", plan, 0, 0, start, Optional.empty(), 0, false, false, false);
+              ending.id(),
+              id,
+              "ada",
+              plan,
+              0,
+              0,
+              start,
+              Optional.empty(),
+              0,
+              false,
+              false,
+              false,
+              List.of());
       SealedWork work =
           new SealedWork(ending.id(), tables, Set.of(), List.of(), Map.of(), Map.of(), 0);
       Epoch epoch = new Epoch(log.size() + 1, new NodeId("leader:1"), 0, true);
