@@ -22,7 +22,7 @@ import org.accrete.storage.message.StorageIo;
  */
 public final class DownloadScheduler {
   private static final int WINDOW_CHUNKS = 64;
-  private static final int REPAIR_WINDOW_CHUNKS = 24;
+  static final int REPAIR_WINDOW_CHUNKS = 24;
   private static final int RESERVED_REPAIR_CHUNKS = 8;
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);

@@ -83,6 +83,10 @@ public final class PartFetcher {
     renew(part, Priority.REPAIR);
   }
 
+  int chunksOf(Part part) {
+    return io.chunking().count(part);
+  }
+
   public void offered(NodeId from, Part part, List<Part> mergedFrom, MemorySegment payload) {
     if (isStored(part)) {
       io.send(from, new StorageMessage.Stored(part));

@@ -7,10 +7,11 @@ final class RepairSlots {
   /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
   static final int MAX_STUCK = 1024;
 
-  private static final int MAX_UNDER_WAY = 6;
+  /** So six large parts are under way at once, and enough small ones to fill repair's window. */
+  private static final int MOST_CHUNKS_COUNTED = 4;
 
   private final PartFetcher fetcher;
-  private int underWay;
+  private int chunksUnderWay;
   private int stuck;
 
   RepairSlots(PartFetcher fetcher) {
@@ -23,8 +24,8 @@ final class RepairSlots {
     if (fetcher.isStuck(part)) {
       stuck++;
     } else {
-      underWay++;
+      chunksUnderWay += Math.clamp(fetcher.chunksOf(part), 1, MOST_CHUNKS_COUNTED);
     }
-    return underWay < MAX_UNDER_WAY && stuck < MAX_STUCK;
+    return chunksUnderWay < DownloadScheduler.REPAIR_WINDOW_CHUNKS && stuck < MAX_STUCK;
   }
 }
