@@ -194,9 +194,11 @@ record LoadClustering(
         .toList();
   }
 
+  /** A sick node's copy is reported as unavailable, but it may be whole, and so is waited for. */
   boolean hasLostBothCopies(LoadEntry load) {
     Set<Long> lost = replicaTracker.unavailable();
     load.stagedTables().forEach(lost::remove);
-    return finalTables(load).stream().anyMatch(lost::contains);
+    return finalTables(load).stream().anyMatch(lost::contains)
+        && workingState.state().view().sick().isEmpty();
   }
 }
