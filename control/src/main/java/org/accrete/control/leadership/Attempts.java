@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and commits share a thread. A refusal is an outcome, so what was edited before it stays.
  */
 public final class Attempts {
+  public static final String STEP_REFUSED = "a step of the leader's own was refused: ";
+
   private static final int LOGGED_FRAMES = 30;
 
   private final Consumer<String> log;
@@ -54,7 +56,10 @@ public final class Attempts {
     }
   }
 
-  /** Takes one step of an item. If that is refused or undone, {@code fail} is told why. */
+  /**
+   * Takes one step of an item. If that is refused or undone, {@code fail} is told why. No client
+   * need ever hear of it, so it is logged too.
+   */
   public void run(Runnable step, Consumer<String> fail) {
     try {
       var _ =
@@ -63,6 +68,7 @@ public final class Attempts {
             return true;
           });
     } catch (Refusal refusal) {
+      log.accept(STEP_REFUSED + refusal.getMessage());
       fail.accept(refusal.getMessage());
     }
   }

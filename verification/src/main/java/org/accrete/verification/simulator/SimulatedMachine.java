@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.control.ControlSettings;
 import org.accrete.control.Node;
+import org.accrete.control.leadership.Attempts;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.usage.ResourceUsage;
@@ -144,10 +145,10 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     incarnation = new Incarnation(starts, process, memory, node);
   }
 
-  /** The leader survives a defect, but the simulation must not pass one over. */
+  /** The leader survives a defect or a refused step, but the simulation must not pass one over. */
   private void log(String news) {
     cluster.timeline.log(id + ": " + news);
-    if (news.startsWith("internal error")) {
+    if (news.startsWith("internal error") || news.startsWith(Attempts.STEP_REFUSED)) {
       throw new AssertionError(id + ": " + news);
     }
   }
