@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
@@ -41,6 +42,9 @@ final class FaultScheduler {
   private final boolean mayExceedTolerance;
   private final List<FaultType> faultTypes;
   private final long longest;
+  private Optional<FaultType> openingFault;
+  private final ComponentAmbush componentAmbush;
+  private boolean ended;
   private int remaining;
   private @Nullable Traffic awaited;
   private long framesToGo;
@@ -72,6 +76,9 @@ final class FaultScheduler {
     this.ambush = scenario.isAmbush();
     this.faultTypes = FaultType.drawMix(random, scenario);
     this.remaining = scenario.calm() ? 0 : storm || ambush ? 8 : random.oneOf(1, 1, 2, 2, 3, 4, 6);
+    this.openingFault = scenario.openingFault();
+    this.remaining += openingFault.isPresent() ? 1 : 0;
+    this.componentAmbush = new ComponentAmbush(cluster, random);
     this.longest = storm ? 300 * MILLISECOND : ambush ? 2 * SECOND : 12 * SECOND;
   }
 
@@ -82,6 +89,7 @@ final class FaultScheduler {
 
   void end() {
     remaining = 0;
+    ended = true;
   }
 
   boolean hasMore() {
@@ -131,6 +139,9 @@ final class FaultScheduler {
 
   private void count(Frame frame) {
     boolean beginsSeal = ambush && sealDetector.announcesNewSeal(frame);
+    if (ambush && !ended && componentAmbush.strikesAt(frame, beginsSeal)) {
+      cluster.timeline.after(1, () -> inject(frame.to()));
+    }
     if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited
         && (beginsSeal || !awaitsSeal)
         && --framesToGo == 0) {
@@ -151,6 +162,17 @@ final class FaultScheduler {
       return;
     }
     remaining--;
+    inject(suspect);
+    if (!storm && random.chance(0.3)) {
+      cluster.timeline.after(
+          random.logUniform(20 * MILLISECOND, 5 * SECOND),
+          () -> injectNext(random.pick(cluster.machines).id));
+    } else {
+      arm();
+    }
+  }
+
+  private void inject(NodeId suspect) {
     SimulatedMachine victim =
         cluster.machine(random.chance(0.2) ? cluster.log.leader().orElse(suspect) : suspect);
     FaultType faultType = drawMishap();
@@ -182,17 +204,11 @@ final class FaultScheduler {
     if (faultType.destroysData()) {
       awaitRepair(cluster.onHost(victim.host));
     }
-    if (!storm && random.chance(0.3)) {
-      cluster.timeline.after(
-          random.logUniform(20 * MILLISECOND, 5 * SECOND),
-          () -> injectNext(random.pick(cluster.machines).id));
-    } else {
-      arm();
-    }
   }
 
   private FaultType drawMishap() {
-    FaultType faultType = random.pick(faultTypes);
+    FaultType faultType = openingFault.orElseGet(() -> random.pick(faultTypes));
+    openingFault = Optional.empty();
     return isSurvivable(faultType) || (mayExceedTolerance && faultType != FaultType.DESTRUCTION)
         ? faultType
         : drawMishap();

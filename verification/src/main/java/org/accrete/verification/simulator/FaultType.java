@@ -73,8 +73,7 @@ public enum FaultType {
    */
   static List<FaultType> drawMix(SeededRandom random, RandomScenario scenario) {
     if (scenario.mode() == RandomScenario.Mode.EACH) {
-      List<FaultType> kinds = WEIGHTED.stream().distinct().toList();
-      FaultType kind = kinds.get(Math.floorMod(scenario.seed(), kinds.size()));
+      FaultType kind = inTurn(scenario.seed());
       return List.of(KILL, kind, kind, kind); // A kill stands in for what would not be survived.
     }
     if (scenario.isStorm()) {
@@ -86,6 +85,12 @@ public enum FaultType {
     return random.chance(0.5)
         ? WEIGHTED
         : List.of(KILL, random.pick(WEIGHTED), random.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
+  }
+
+  /** Successive turns give each kind that is drawn, whatever its weight. */
+  static FaultType inTurn(long turn) {
+    List<FaultType> kinds = WEIGHTED.stream().distinct().toList();
+    return kinds.get(Math.floorMod(turn, kinds.size()));
   }
 
   /** Whether random seeds draw it, and not only drills. */

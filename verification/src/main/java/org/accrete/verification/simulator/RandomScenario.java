@@ -2,6 +2,7 @@ package org.accrete.verification.simulator;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Everything that decides a simulation.
@@ -63,6 +64,13 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
    */
   public boolean isStorm() {
     return !calm() && mode != Mode.EACH && seed % 4 == 0;
+  }
+
+  /** Every other seed with faults begins with one more, so that no kind is left to chance. */
+  Optional<FaultType> openingFault() {
+    return mode == Mode.FAULTS && seed % 2 != 0
+        ? Optional.of(FaultType.inTurn(seed / 2))
+        : Optional.empty();
   }
 
   /** In every eighth, facts make several hops during one wave, which tests how waves count. */

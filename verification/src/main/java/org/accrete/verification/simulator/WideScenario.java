@@ -44,7 +44,7 @@ public record WideScenario(long seed) implements Scenario {
     SeededRandom random = new SeededRandom(~seed).fork();
     int nodes = random.between(4, 5);
     int vertices = isLong() ? random.between(4000, 6000) : random.between(300, 1200);
-    int shortage = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
+    int shortage = isLong() ? random.oneOf(1, 1, 2) : random.oneOf(1, 4, 6, 8, 12);
     DrillSettings settings =
         DrillSettings.slow(nodes)
             .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2L * nodes) / shortage + 1);

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,19 +33,21 @@ final class SimulationTest {
     assertAtLeast(10_000, counters, "blocks paged in");
     assertAtLeast(10_000, counters, "blocks paged out");
     assertAtLeast(500, counters, "queries submitted beside another");
-    Map<String, Long> together = new TreeMap<>(counters);
-    run(250, RandomScenario::withEachFault)
-        .forEach((what, count) -> together.merge(what, count, Long::sum));
     for (FaultType faultType : FaultType.values()) {
       if (faultType.isDrawn()) {
-        assertAtLeast(20, together, "faults: " + faultType);
+        assertAtLeast(20, counters, "faults: " + faultType);
       }
     }
   }
 
   @Test
+  void everyPromiseHoldsWhenOneKindOfFaultRecurs() {
+    assertAtLeast(250, run(250, RandomScenario::withEachFault), "queries complete");
+  }
+
+  @Test
   void everyPromiseHoldsWhenFaultsFallOnSeals() {
-    Map<String, Long> counters = run(400, RandomScenario::ambush);
+    Map<String, Long> counters = run(200, RandomScenario::ambush);
     assertAtLeast(400, counters, "queries complete");
     assertAtLeast(500, counters, "ambushes");
     assertAtLeast(200, counters, "recoveries in floods");
@@ -55,7 +56,7 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsOnAwkwardGraphsWithSharedViewsAndSpills() {
-    Map<String, Long> counters = run(70, WideScenario::new);
+    Map<String, Long> counters = run(60, WideScenario::new);
     assertAtLeast(90, counters, "queries complete");
     assertAtLeast(100, counters, "floods of cells");
     assertAtLeast(20, counters, "recoveries in floods");

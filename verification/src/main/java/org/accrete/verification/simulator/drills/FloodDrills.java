@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.Network;
 import org.accrete.core.plan.Store;
@@ -128,7 +129,13 @@ final class FloodDrills {
     awaitState(cluster, () -> floods(cluster));
     for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
       List<Long> running = runningStages(cluster);
-      awaitState(cluster, () -> !running.containsAll(runningStages(cluster)));
+      // Promises go by the client's clock, so the script must not sit out its wait beside an
+      // answer.
+      awaitState(
+          cluster,
+          () ->
+              !running.containsAll(runningStages(cluster))
+                  || cluster.state().find(QueryOutcome.class, query).isPresent());
       cluster.advance(cluster.random().logUniform(MILLISECOND, 500 * MILLISECOND));
       FaultType fault =
           cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
