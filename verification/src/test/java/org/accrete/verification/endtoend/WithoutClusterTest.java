@@ -66,6 +66,14 @@ class WithoutClusterTest {
   }
 
   @Test
+  void aCountIsNotMixedIntoPrintedRows() throws Exception {
+    shell.write("count.dl", ".decl n(x: number) .output n .printsize n n(7).");
+    Shell.Result result = shell.run("run count.dl -D - -j 2").expect(0);
+    assertEquals("7\n", result.out());
+    assertTrue(result.err().contains("n\t1"), result.err());
+  }
+
+  @Test
   void aFailedRunWritesNothing() throws Exception {
     shell.write("grow.dl", ".decl n(x: number)\n.output n\nn(2).\nn(x * x) :- n(x).\n");
     JsonNode status =

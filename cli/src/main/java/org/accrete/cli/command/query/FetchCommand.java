@@ -39,6 +39,6 @@ public final class FetchCommand extends Subcommand {
     output.defaultToWorkingFolder();
     output.prepare(terminal());
     finished.write(output, OutputOptions.Content.ANSWER);
-    return finished.reportAnswer(output.printed());
+    return finished.reportAnswer(output.printed(), output.printed());
   }
 }

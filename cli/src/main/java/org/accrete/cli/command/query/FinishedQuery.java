@@ -73,21 +73,31 @@ public record FinishedQuery(Client client, Terminal terminal, QueryStatus status
    * @param aside whether to keep the status off standard output, where rows may be
    */
   int report(boolean aside) {
+    return report(aside, false);
+  }
+
+  /** The same, where the rows may have been printed. */
+  int report(boolean aside, boolean printed) {
     if (!complete()) {
       terminal.warn(TextReports.query(status));
       terminal.result(status, "");
       return CommandFailure.FAILED;
     }
-    return reportAnswer(aside);
+    return reportAnswer(aside, printed);
   }
 
   /** As {@link #report}, for a command that has what it wanted even if a save was refused. */
-  int reportAnswer(boolean aside) {
+  int reportAnswer(boolean aside, boolean printed) {
     printNotes();
     StringBuilder sizes = new StringBuilder();
     status.sizes().forEach((relation, rows) -> sizes.append(relation + "\t" + rows + "\n"));
     if (aside) {
       terminal.note(TextReports.query(status));
+    }
+    if (printed && status.outputs().size() == 1 && !sizes.isEmpty()) {
+      // A lone relation is printed with no frame, so a count would pass for one of its rows.
+      terminal.warn(sizes.toString().strip());
+      return Subcommand.DONE;
     }
     terminal.result(status, aside ? sizes.toString() : TextReports.query(status) + sizes);
     return Subcommand.DONE;

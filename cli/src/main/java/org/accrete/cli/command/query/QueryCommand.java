@@ -88,6 +88,6 @@ public final class QueryCommand extends Subcommand {
         terminal().note("For the rows: " + fetch);
       }
     }
-    return finished.report(output.printed());
+    return finished.report(output.printed(), output.printed());
   }
 }

@@ -98,7 +98,7 @@ public final class RunCommand extends Subcommand {
       if (finished.complete()) {
         finished.write(output, OutputOptions.Content.OWN_ANSWER);
       }
-      return finished.report(true);
+      return finished.report(true, output.printed());
     }
   }
 }
