@@ -19,9 +19,12 @@ def schema(columns: Sequence[Column]) -> Any:
     return _pyarrow().schema([(column.name, _TYPES[column.type]) for column in columns])
 
 
-def batch(columns: Sequence[Column], values: list[np.ndarray]) -> Any:
+def batch(columns: Sequence[Column], values: list[np.ndarray], rows: slice) -> Any:
     """Numbers are not copied. A missing value becomes a null."""
     pyarrow = _pyarrow()
+    if not columns:
+        empty = pyarrow.array([{}] * (rows.stop - rows.start), pyarrow.struct([]))
+        return pyarrow.RecordBatch.from_struct_array(empty)
     arrays = []
     for column, each in zip(columns, values):
         try:

@@ -74,7 +74,9 @@ class Rows:
         return arrow.schema(self._columns).__arrow_c_schema__()
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
-        batches = self._read(PAGE_ROWS, lambda _, values: arrow.batch(self._columns, values))
+        batches = self._read(
+            PAGE_ROWS, lambda rows, values: arrow.batch(self._columns, values, rows)
+        )
         return arrow.stream(self._columns, batches, requested_schema)
 
     def array(self) -> np.ndarray:

@@ -367,3 +367,17 @@ def test_two_columns_of_one_name_are_refused(cluster):
 def test_letters_and_keys_are_not_taken_for_a_column(cluster, column):
     with pytest.raises(accrete.InputError, match="columns of one dimension"):
         cluster.load("keys", {"r": {"x": column}})
+
+
+def test_a_named_index_is_a_column(cluster):
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame({"halo": [1, 2, 3], "host": [7, 7, 8]}).set_index("halo")
+    cluster.load("indexed", {"given": frame})
+    both = {(1, 7), (2, 7), (3, 8)}
+    assert set(cluster.query("?- given(halo: a, host: b).", "indexed")["answer"].tolist()) == both
+    for columns, rows in {
+        "halo: number": {(1,), (2,), (3,)},
+        "a: number": {(7,), (8,)},
+        "a: number, b: number": both,
+    }.items():
+        assert set(cluster.query(copying(columns), facts={"given": frame})["copy"].tolist()) == rows
