@@ -306,3 +306,12 @@ def test_what_a_program_names_but_does_not_read_may_be_dropped(
         grow(cluster, box, e=value)
         assert_refreshes(cluster, box, "p")
         assert len(stored(cluster, box, "p")) == value + 1
+
+
+@pytest.mark.parametrize("count", [3_000, 150_000])
+def test_the_answer_of_a_refresh_is_sorted(cluster: accrete.Cluster, box: str, count: int) -> None:
+    cluster.load(box, {"e": {"x": numpy.arange(count)}}, replace=True)
+    cluster.query(COPY.replace(".output p", '.output p(order="x")'), box, save_as=box)
+    grow(cluster, box, e=-1)
+    (query,) = assert_refreshes(cluster, box, "p")["queries"]
+    assert cluster.attach(query["id"]).wait()["p"]["x"].tolist() == list(range(-1, count))

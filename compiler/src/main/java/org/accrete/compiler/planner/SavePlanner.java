@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
@@ -96,7 +97,8 @@ final class SavePlanner {
   boolean needRelations() {
     if (continues()) {
       isMaintained = isMaintained.or(() -> Optional.of(maintenance.advance()));
-      return isMaintained.orElseThrow();
+      return isMaintained.orElseThrow()
+          && worklist.needAll(sortedOutputs().map(SortPlanner::answerOf).toList());
     }
     return worklist.needAll(Lists.concat(plan.results(), intermediates()));
   }
@@ -121,7 +123,13 @@ final class SavePlanner {
         .filter(each ->
             each.isOutput() && !continues() && !SortPlanner.isSorted(written.relation(each.name())))
         .forEach(each -> answers.replace(each.name(), each.added().orElseThrow()));
+    sortedOutputs()
+        .forEach(each -> answers.put(each.name(), context.table(SortPlanner.answerOf(each))));
     return Optional.of(new NextAction.Done(answers, all));
+  }
+
+  private Stream<Relation> sortedOutputs() {
+    return saving.outputs().stream().map(written::relation).filter(SortPlanner::isSorted);
   }
 
   private SavedTables.Target target(String name, boolean isContinuable) {

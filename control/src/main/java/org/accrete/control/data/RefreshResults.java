@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
@@ -158,9 +159,16 @@ public final class RefreshResults {
     return stale;
   }
 
-  /** Puts what a query has derived into its refresh's snapshot, and returns its outputs. */
+  /**
+   * Puts what a query has derived into its refresh's snapshot, and returns its outputs.
+   *
+   * @param sorted the answers that have an order, which a saved relation has not
+   */
   public Map<String, QueryOutcome.SavedAnswer> add(
-      SubmissionEntry query, List<Recipe.Lookup> lookups, List<SavedChange> derived) {
+      SubmissionEntry query,
+      List<Recipe.Lookup> lookups,
+      List<SavedChange> derived,
+      Map<String, Table> sorted) {
     RefreshEntry refresh =
         state.all(RefreshEntry.class).stream()
             .filter(each -> each.queries().contains(query.query()))
@@ -184,7 +192,14 @@ public final class RefreshResults {
 
     Map<String, QueryOutcome.SavedAnswer> answers = new TreeMap<>();
     List<StoredRelation> outputs = outputsOf(snapshot.getFirst(), version);
-    outputs.forEach(output -> answers.put(output.name(), answerOf(output, state)));
+    for (StoredRelation output : outputs) {
+      Table inOrder = sorted.get(output.name());
+      answers.put(
+          output.name(),
+          answerOf(
+              inOrder == null ? output : output.in(List.of(inOrder.id())).withRemoved(List.of()),
+              state));
+    }
     List<String> names = List.copyOf(answers.keySet());
     boolean staysStale = !staleAmong(query.target().inputs(), refresh).isEmpty();
     workingState.put(
@@ -195,7 +210,9 @@ public final class RefreshResults {
     workingState.put(
         new TablePin(
             "refreshed/" + refresh.dataset() + "/" + outputs.getFirst().name(),
-            outputs.stream().flatMap(output -> output.allTables().stream()).toList(),
+            answers.values().stream()
+                .flatMap(each -> Lists.concat(each.segments(), each.removed()).stream())
+                .toList(),
             workingState.millis() + FETCH_MILLIS));
     return answers;
   }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.notes.MergedRows;
+import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.program.EmptyOutputs;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
@@ -72,7 +73,7 @@ final class QueryFinisher {
     SubmissionEntry submission = run.submission;
     if (submission.target().refreshed().isPresent()) {
       Map<String, QueryOutcome.SavedAnswer> saved =
-          refreshes.add(submission, lookupsOf(run), done.changes());
+          refreshes.add(submission, lookupsOf(run), done.changes(), sortedAnswers(run, done));
       end(run, QueryState.COMPLETE, "", Map.of(), submission.notes());
       workingState.put(state.get(QueryOutcome.class, run.id()).with(saved));
       return;
@@ -121,6 +122,14 @@ final class QueryFinisher {
           rows.put(relation, answer.rows());
         });
     end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers, Optional.of(shared));
+  }
+
+  private static Map<String, Table> sortedAnswers(ActiveQuery run, NextAction.Done done) {
+    Map<String, Table> sorted = new TreeMap<>(done.answers());
+    sorted
+        .keySet()
+        .removeIf(name -> !SortPlanner.isSorted(run.compiled.resultNow().program().relation(name)));
+    return sorted;
   }
 
   private static List<Recipe.Lookup> lookupsOf(ActiveQuery run) {

@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +69,9 @@ public record QueryOutcome(
           tables ->
               tables.stream()
                   .filter(_ -> isKept)
-                  .flatMap(table -> state.parts(table).stream())
+                  // A sorted answer's order runs through its partitions.
+                  .flatMap(table ->
+                      state.parts(table).stream().sorted(Comparator.comparingInt(Part::partition)))
                   .toList();
       return new QueryResult.Relation(
           schema, rows, digest, parts.apply(segments), Optional.empty(), parts.apply(removed));
