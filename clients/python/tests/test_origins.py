@@ -245,3 +245,25 @@ def test_that_note_outlives_a_tag_a_backup_and_a_drop(tmp_path: Path) -> None:
         old.drop("again", "a")
         for dataset in ("again", "again@grown", "later", "later@grown"):
             assert "kept no record" in notes(old, dataset, "copy"), dataset
+
+
+SNAPSHOTS = """
+    .decl member(particle: number, snapshot: number, halo: number) .input member{}
+    .decl recorded(snapshot: number, factor: float) .input recorded(snapshots_of="member")
+    .decl s(x: number) .output s s(x) :- recorded(x, _), member(_, _, _)."""
+
+
+def test_a_tag_has_its_own_snapshots(cluster: Any, run: Path, name: str) -> None:
+    cluster.load_simulation(name, run, snapshots="5-6")
+    cluster.tag(name, "paper")
+    cluster.load_simulation(name, run, snapshots=0, append=True)
+    answer = cluster.query(SNAPSHOTS.format(f'(dataset="{name}@paper")'), name)
+    assert sorted(answer["s"]["x"]) == [5, 6]
+
+
+def test_a_refresh_takes_no_dropped_scale_for_empty(cluster: Any, run: Path, name: str) -> None:
+    cluster.load_simulation(name, run, snapshots="5-6")
+    cluster.query(SNAPSHOTS.format(""), name, save_as=name)
+    cluster.drop(name, "scale")
+    assert cluster.refresh(name)["skipped"] == ["s"]
+    assert stored_rows(cluster, name, "s") == numbers([5, 6])

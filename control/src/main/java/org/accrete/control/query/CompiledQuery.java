@@ -52,7 +52,8 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
    */
   record Binding(Map<String, List<Long>> tables, List<Recipe.Input> read, List<String> unbound) {}
 
-  private record Source(String dataset, DatasetEntry.StoredRelation stored) {}
+  /** A stored relation that an input is read from. */
+  record Source(String dataset, DatasetEntry.StoredRelation stored) {}
 
   static CompiledQuery of(QueryRequest request, ProgramCache programs) {
     if (request.facts().values().stream().flatMap(List::stream).mapToLong(RowBlock::valuesIn).sum()
@@ -137,8 +138,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
     List<String> unbound = new ArrayList<>();
     Set<String> needed = program.neededRelations();
     for (Relation input : program.inputs()) {
-      List<Source> sources =
-          supplied.containsKey(input.name()) ? List.of() : sourcesOf(input, usual, datasets);
+      List<Source> sources = sourcesOf(input, usual, datasets);
       sources.forEach(each -> tables.add(input.name(), each.stored()));
       if (needed.contains(input.name())) {
         sources.forEach(each ->
@@ -152,9 +152,13 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
     return new Binding(tables.ids(), List.copyOf(read), unbound);
   }
 
-  private List<Source> sourcesOf(
+  /** None if the input is supplied. */
+  List<Source> sourcesOf(
       Relation input, Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
     String name = input.name();
+    if (supplied.containsKey(name)) {
+      return List.of();
+    }
     List<Source> named =
         input.inputs().stream()
             .filter(IoDirective::namesDataset)

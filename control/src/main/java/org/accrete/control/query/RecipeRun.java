@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.program.Program;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
@@ -16,6 +17,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetEntry.StoredRelation;
 import org.accrete.control.state.RecipeEntry;
+import org.accrete.core.simulation.SimulationLoad;
 
 /**
  * A recipe as it would run now: linked and bound as a fresh query is, but blind to its own outputs.
@@ -74,6 +76,7 @@ final class RecipeRun {
   Bound bind(CompiledQuery compiled, DatasetManager datasets, Catalogue state) {
     QueryRequest request = recipe().request().linkedBy(compiled.links().section());
     RecordedSnapshots inputs = bindInputs(compiled, request, state);
+    requireSnapshots(compiled.program(), inputs.binding());
     List<Recipe.Lookup> lookups = RecipeLookups.of(request, compiled, inputs.binding().read());
     boolean isSame =
         request.program().equals(recipe().request().program())
@@ -98,7 +101,7 @@ final class RecipeRun {
       return RecordedSnapshots.bind(compiled.withoutUnreadInputs(), request, this::named, state);
     } catch (Refusal refusal) {
       throw recipe().inputs().stream()
-          .filter(input -> named(input.dataset()).find(input.relation()).isEmpty())
+          .filter(this::isDropped)
           .findFirst()
           .map(gone ->
               Refusal.badRequest(
@@ -106,6 +109,23 @@ final class RecipeRun {
                       .formatted(gone.relation(), gone.dataset(), refusal.getMessage())))
           .orElse(refusal);
     }
+  }
+
+  /** A fresh query takes the snapshots of a simulation whose {@code scale} has gone for none. */
+  private void requireSnapshots(Program program, CompiledQuery.Binding binding) {
+    boolean lacksSnapshots =
+        binding.unbound().stream()
+            .flatMap(name -> program.relation(name).inputs().stream())
+            .anyMatch(directive -> directive.snapshotsOf().isPresent());
+    for (Recipe.Input input : recipe().inputs()) {
+      if (lacksSnapshots && input.relation().equals(SimulationLoad.SCALE) && isDropped(input)) {
+        throw Refusal.failed("scale in data set " + input.dataset() + " has been dropped");
+      }
+    }
+  }
+
+  private boolean isDropped(Recipe.Input input) {
+    return named(input.dataset()).find(input.relation()).isEmpty();
   }
 
   /** One that has been dropped matters only if the program reads something of it. */

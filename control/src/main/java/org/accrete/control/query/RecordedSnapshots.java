@@ -1,13 +1,10 @@
 package org.accrete.control.query;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
@@ -19,9 +16,7 @@ import org.accrete.control.data.StoredInputs;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.core.plan.Table;
 import org.accrete.core.simulation.SimulationLoad;
-import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
 
 /**
@@ -42,10 +37,8 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
       Function<String, DatasetEntry> datasets,
       Catalogue state) {
     Program program = compiled.program();
-    Map<String, DatasetEntry> used = new TreeMap<>();
-    Function<String, DatasetEntry> using = name -> used.computeIfAbsent(name, datasets);
-    CompiledQuery.Binding others = compiled.bind(request.dataset().map(using), using, state);
-    Map<String, List<Table>> inputs = StoredInputs.tables(others.tables(), state);
+    Optional<DatasetEntry> usual = request.dataset().map(datasets);
+    CompiledQuery.Binding others = compiled.bind(usual, datasets, state);
     Set<Recipe.Input> read = new LinkedHashSet<>(others.read());
     Set<String> needed = program.neededRelations();
     StoredInputs stored = new StoredInputs(others.tables(), state);
@@ -55,10 +48,9 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
       List<Optional<DatasetEntry>> origins =
           input.inputs().stream()
               .flatMap(directive -> directive.snapshotsOf().stream())
-              .filter(particles -> program.find(particles).filter(Relation::isInput).isPresent())
+              .flatMap(particles -> program.find(particles).filter(Relation::isInput).stream())
               .map(particles ->
-                  simulationWith(
-                      Table.segmentsOf(inputs.getOrDefault(particles, List.of())), used.values()))
+                  simulationOf(compiled.sourcesOf(particles, usual, datasets), datasets))
               .distinct()
               .toList();
       if (needed.contains(input.name()) && origins.size() == 1 && origins.getFirst().isPresent()) {
@@ -78,21 +70,18 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         notes.stream().distinct().toList());
   }
 
-  private static Optional<DatasetEntry> simulationWith(
-      List<Long> tables, Collection<DatasetEntry> datasets) {
-    return datasets.stream()
-        .filter(dataset -> dataset.simulation().isPresent() && has(dataset, tables))
-        .filter(dataset -> dataset.find(SimulationLoad.SCALE).isPresent())
-        .findFirst();
-  }
-
-  private static boolean has(DatasetEntry dataset, List<Long> tables) {
-    SimulationRecord run = dataset.simulation().orElseThrow();
-    return dataset.relations().stream()
-        .filter(stored -> stored.tables().equals(tables))
-        .anyMatch(stored ->
-            run.describes(stored.name())
-                || (MEASURED.contains(stored.name()) && !tables.isEmpty()));
+  private static Optional<DatasetEntry> simulationOf(
+      List<CompiledQuery.Source> sources, Function<String, DatasetEntry> datasets) {
+    if (sources.stream().distinct().count() != 1) {
+      return Optional.empty();
+    }
+    String relation = sources.getFirst().stored().name();
+    DatasetEntry dataset = datasets.apply(sources.getFirst().dataset());
+    return dataset
+        .simulation()
+        .filter(run -> run.describes(relation) || MEASURED.contains(relation))
+        .flatMap(_ -> dataset.find(SimulationLoad.SCALE))
+        .map(_ -> dataset);
   }
 
   private static Optional<String> note(DatasetEntry dataset) {
