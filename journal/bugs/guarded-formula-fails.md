@@ -17,7 +17,9 @@ Cases no longer multiply, but a check is still a large plan. With 60 such cycles
 computed join key, and counts each case's aggregates towards the limit of 1,024. Such a query fails, and gives no wrong answer, but whether it fails depends on whether its plan meets the error.
 
 **What is left.** Version 0.1.0 answered none of these either: it refused such rings from seven values on, and a hundred cycles, and had not planned 33 keys and 33 aggregates after a minute. Lifting the limit of 1,024 was tried on that last
-rule, which then had not finished after 200 s. So was taking every aggregate before the first split, which computes each once and stays under the limit: that rule, and one whose aggregates read the keys, had not finished after 200 s on busy cores. A cure needs joins that pass a failed key on without a case of their own, and a check that is smaller than the square of a ring. Neither was written.
+rule, which then had not finished after 200 s. So was taking every aggregate before the first split, which computes each once and stays under the limit: that rule, and one whose aggregates read the keys, had not finished after 200 s on busy cores.
+We then built joins that pass a failed key on: the atom reads a copy of its relation that has each row under its key and under a mark of failure. That left one case, but of 67 atoms, and the planner
+was still cutting it into stages after 100 s. Letting all the aggregates share their groups had not finished after 70 s on idle cores. Both were undone. A cure needs a check that is written as a chain of short clauses.
 
 **Test.** In `PlannedErrorsTest`, the tests from `aLongFormulaFailsOnlyInARowThatItsRuleKeeps` on. `CyclicDefinitionsTest` compares random cycles with the reference evaluator, and fails if there are too few rounds or the copies are not tied.
 `PlannerTest`'s rule with too many cases was one of these cycles, and is now one of 33 join keys and 33 aggregates. What is left is expected to fail in `PlannedErrorsTest.soIsOneOfManyComputedJoinKeysAndAggregates`; a ring takes too long for a test.
