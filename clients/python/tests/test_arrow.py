@@ -90,3 +90,33 @@ def test_their_tables_are_facts(cluster, convert):
 def test_their_columns_are_facts(cluster, given):
     answer = cluster.query("?- mine(name) order by name.", facts={"mine": given})
     assert answer["answer"].tolist() == [("a",), ("b",)]
+
+
+@pytest.mark.filterwarnings("ignore::accrete.ProgramWarning")
+def test_a_true_relation_with_no_columns_has_a_row(cluster):
+    answer = cluster.query(".decl yes, no() .output yes, no yes(). no() :- !yes().")
+    assert [pyarrow.table(answer.rows(name)).num_rows for name in ("yes", "no")] == [1, 0]
+
+
+def test_times_of_separate_files_must_have_one_unit(cluster, allowed):
+    from pyarrow import parquet
+
+    for unit in ("ms", "ns"):
+        times = pyarrow.array([1], pyarrow.timestamp(unit))
+        parquet.write_table(pyarrow.table({"t": times}), allowed / f"{unit}.parquet")
+
+    def load(dataset, *units, **options):
+        inputs = "".join(f' .input r(filename="{unit}.parquet")' for unit in units)
+        read = cluster.load_on_nodes if dataset == "times" else cluster.load_files
+        read(dataset, ".decl r(t: number)" + inputs, folder=allowed, **options)
+
+    with pytest.raises(accrete.InputError, match="millis, and others in nanos"):
+        load("times", "ms", "ns")
+    load("times", "ms")
+    load("times", "ms", append=True)
+    cluster.backup("times", allowed / "backups/times")
+    cluster.restore("times2", allowed / "backups/times")
+    for dataset in ("times", "times2"):
+        with pytest.raises(accrete.InputError, match="millis, and others in nanos"):
+            load(dataset, "ns", append=True)
+    load("times", "ns", replace=True)

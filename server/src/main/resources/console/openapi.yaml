@@ -676,7 +676,7 @@ components:
       required: [name, columns]
       properties:
         name: *string
-        columns: &columns {type: array, items: {type: object, properties: {name: *string, type: {enum: [number, unsigned, float, symbol]}}}}
+        columns: &columns {type: array, items: {type: object, properties: {name: *string, type: {enum: [number, unsigned, float, symbol]}, time_unit: {type: string, description: That of the Parquet times that it was loaded from}}}}
         cluster_by: {type: string, description: "The column that a load is to cluster it by, or that a backup was clustered by"}
         simulation:
           type: object

@@ -3,10 +3,12 @@ package org.accrete.client;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
+import org.accrete.core.rows.RelationSchema;
 
 /**
  * What each node has found in a folder of its own.
@@ -26,7 +28,8 @@ record EachNodeSources(
       if (node.state() != ClusterStatus.State.UP) {
         throw new ClusterError(
             ErrorResponse.Kind.UNAVAILABLE,
-            "node " + node.id() + " is not up, so its files cannot be read.");
+            "node %s is not up, so its files cannot be read. If it is gone for good, move them to another node, and run `accrete cluster drain %<s`."
+                .formatted(node.id()));
       }
     }
     LoadApi.Source[] sources = new LoadApi.Source[nodes.size()];
@@ -44,7 +47,12 @@ record EachNodeSources(
   }
 
   List<Schema> relations() {
-    return sources.stream().flatMap(source -> source.relations().stream()).distinct().toList();
+    return Schema.of(
+        RelationSchema.distinct(
+            sources.stream()
+                .flatMap(source -> source.relations().stream())
+                .map(Schema::toRelationSchema)),
+        Optional.empty());
   }
 
   /** The inputs of which no node has a file. */

@@ -26,6 +26,7 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.workloads.GeneratorSpec;
@@ -84,7 +85,7 @@ public final class Loader {
     connection.discoverNodes();
     BlockUpload upload = new BlockUpload(SourceSplit.allOf(sources));
     List<Schema> relations =
-        Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation);
+        Schema.of(RelationSchema.distinct(sources.stream().map(RowSource::schema)), simulation);
     String load = begin(relations, upload.isWorthRepeating(relations.size()));
     IntConsumer send =
         split ->

@@ -80,10 +80,11 @@ public final class InputFiles {
       InputVersions versions,
       long inputBytes) {
     FileDirective directive = new FileDirective(schema, options);
+    TimeUnits units = new TimeUnits();
     List<FileSplit> splits =
-        versions.call(
-            () -> DefaultColumn.splits(directive, files, each -> cut(files, each, inputBytes)));
-    return versions.guard(new SplitRows(schema, splits));
+        versions.call(() ->
+            DefaultColumn.splits(directive, files, each -> cut(files, each, inputBytes, units)));
+    return versions.guard(new SplitRows(units.of(schema), splits));
   }
 
   /** Whether all of the files are pieces with no rows, which need not have the columns. */
@@ -99,7 +100,8 @@ public final class InputFiles {
     return PartitionFolders.of(file) + "/" + file.getFileName();
   }
 
-  private static List<FileSplit> cut(List<Path> files, FileDirective directive, long inputBytes) {
+  private static List<FileSplit> cut(
+      List<Path> files, FileDirective directive, long inputBytes, TimeUnits units) {
     Map<FileDirective, List<Path>> alike =
         files.stream()
             .collect(
@@ -107,7 +109,7 @@ public final class InputFiles {
                     file -> PartitionFolders.resolve(directive, file),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    TimeUnits units = new TimeUnits();
+
     List<InputError> ofEmptyChunks = new ArrayList<>();
     List<FileSplit> all = new ArrayList<>();
     alike.forEach((resolved, group) -> {

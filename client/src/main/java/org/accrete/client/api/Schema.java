@@ -35,14 +35,27 @@ public record Schema(
     this(name, columns, null, null, null, null);
   }
 
-  /** One column. */
-  public record Column(String name, Type type) {}
+  /**
+   * One column.
+   *
+   * @param timeUnit that of the times which its files held as numbers
+   */
+  public record Column(
+      String name,
+      Type type,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String timeUnit) {
+    public Column(String name, Type type) {
+      this(name, type, null);
+    }
+  }
 
   public static Schema of(RelationSchema schema) {
     return new Schema(
         schema.relation(),
         IntStream.range(0, schema.arity())
-            .mapToObj(i -> new Column(schema.columns().get(i), schema.types().get(i)))
+            .mapToObj(i ->
+                new Column(
+                    schema.columns().get(i), schema.types().get(i), schema.timeUnits().get(i)))
             .toList());
   }
 
@@ -100,6 +113,13 @@ public record Schema(
   }
 
   public RelationSchema toRelationSchema() {
-    return new RelationSchema(name, columns.stream().map(Column::name).toList(), types());
+    Map<Integer, String> units = new TreeMap<>();
+    for (int column = 0; column < columns.size(); column++) {
+      String unit = columns.get(column).timeUnit();
+      if (unit != null) {
+        units.put(column, unit);
+      }
+    }
+    return new RelationSchema(name, columns.stream().map(Column::name).toList(), types(), units);
   }
 }

@@ -30,6 +30,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowOrigin;
@@ -63,13 +64,7 @@ public final class DatasetManager {
       boolean isRestored) {
     Addition named(String relation) {
       return new Addition(
-          new RelationSchema(relation, schema.columns(), schema.types()),
-          table,
-          loadedRows,
-          key,
-          replaces,
-          origin,
-          isRestored);
+          schema.named(relation), table, loadedRows, key, replaces, origin, isRestored);
     }
 
     /** The relation's origin once it has this segment. */
@@ -150,6 +145,11 @@ public final class DatasetManager {
       }
 
       stored.ifPresent(relation -> checkSchema(name, relation.schema(), schema));
+      try {
+        stored.ifPresent(relation -> relation.schema().joinedWith(schema));
+      } catch (InputError otherUnit) {
+        throw Refusal.badRequest(String.valueOf(otherUnit.getMessage()));
+      }
     }
   }
 
@@ -308,7 +308,7 @@ public final class DatasetManager {
       state.cachedFrom(old.tables()).stream()
           .filter(kept -> addition.replaces() || !kept.survivesAppends())
           .forEach(workingState::remove);
-      DatasetEntry.StoredRelation base = addition.replaces() ? fresh : old;
+      DatasetEntry.StoredRelation base = addition.replaces() ? fresh : old.joinedWith(schema);
       var extended =
           extend(dataset.owner(), base, addition, version, pendingBytes)
               .from(addition.originAfter(base.origin(), state.rows(base) > 0));

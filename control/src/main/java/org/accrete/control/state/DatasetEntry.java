@@ -119,6 +119,20 @@ public record DatasetEntry(
       return schema.relation();
     }
 
+    /** The same, with the units of time of rows that are appended to it. */
+    public StoredRelation joinedWith(RelationSchema appended) {
+      return new StoredRelation(
+          schema.joinedWith(appended),
+          tables,
+          created,
+          version,
+          loadedRows,
+          clusterBy,
+          wasComputed,
+          removed,
+          recordedOrigin);
+    }
+
     public StoredRelation withoutRecipe() {
       return new StoredRelation(
           schema, tables, 0, version, loadedRows, clusterBy, wasComputed, removed, recordedOrigin);

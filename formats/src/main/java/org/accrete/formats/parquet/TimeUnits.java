@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 
 /** A time is read as the number that is stored, so an input's files must agree on its unit. */
 public final class TimeUnits {
@@ -29,6 +31,13 @@ public final class TimeUnits {
               .formatted(name, unit.get(), first.unit(), first.file()),
           "Write all of the files with one unit of time.");
     }
+  }
+
+  /** The relation, with the units that have been seen. */
+  public RelationSchema of(RelationSchema schema) {
+    Map<Integer, String> units = new TreeMap<>();
+    byColumn.forEach((column, first) -> units.put(schema.columns().indexOf(column), first.unit()));
+    return schema.in(units);
   }
 
   private static Optional<String> unitOf(ParquetField field) {

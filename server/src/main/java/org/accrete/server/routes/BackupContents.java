@@ -154,9 +154,7 @@ record BackupContents(List<Version> versions) {
     version
         .relations()
         .forEach((name, all) -> {
-          var schema =
-              new RelationSchema(
-                  version.nameOf(name), all.schema().columns(), all.schema().types());
+          var schema = all.schema().named(version.nameOf(name));
           QueryResult.Relation earlier = inherited.get(name);
           QueryResult.Relation own =
               earlier == null

@@ -200,7 +200,8 @@ final class LoadTaskPlanner {
     opened.stream()
         .flatMap(each -> each.sources().stream())
         .filter(source -> !leftOut.contains(source.schema()))
-        .forEach(source -> totals.merge(source.schema(), (long) source.splits(), Long::sum));
+        .forEach(source ->
+            totals.merge(source.schema().in(Map.of()), (long) source.splits(), Long::sum));
     if (totals.values().stream().anyMatch(total -> total > LoadTask.MAX_SPLITS / share.count())) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
     }
@@ -216,10 +217,11 @@ final class LoadTaskPlanner {
       Opened found = opened.get(origin);
       for (int relation = 0; relation < found.sources().size(); relation++) {
         RowSource source = found.sources().get(relation);
-        int total = totals.getOrDefault(source.schema(), 0L).intValue();
+        RelationSchema declared = source.schema().in(Map.of());
+        int total = totals.getOrDefault(declared, 0L).intValue();
         int splits = leftOut.contains(source.schema()) ? 0 : source.splits();
         for (int index = 0; index < splits; index++) {
-          int number = numbered.merge(source.schema(), 1, Integer::sum) - 1;
+          int number = numbered.merge(declared, 1, Integer::sum) - 1;
           Place place = new Place(number * share.count() + share.index(), total * share.count());
           boolean carries = carriers.nextDouble() * bytesIfInEveryTask <= OMISSIONS_BYTES;
           tasks.add(
@@ -241,7 +243,13 @@ final class LoadTaskPlanner {
     while (tasks.size() < FEWEST_TASKS && !omissions.equals(Omissions.NONE)) {
       tasks.add(check.encode());
     }
-    return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks, List.of());
+    List<RelationSchema> relations =
+        RelationSchema.distinct(
+            opened.stream()
+                .flatMap(each -> each.sources().stream())
+                .map(RowSource::schema)
+                .filter(schema -> !leftOut.contains(schema)));
+    return new LoadApi.Source(Schema.of(relations, Optional.empty()), tasks, List.of());
   }
 
   private static Optional<EmptyInputs> emptyInputs(List<Origin> origins, List<Opened> opened) {
