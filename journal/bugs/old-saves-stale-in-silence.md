@@ -16,7 +16,8 @@ one part, or one that 0.2.0 has converted, shows nothing, and is `UNRECORDED` to
 
 **Not chosen.** Making them stale at every save would have refused the clustered loads that the next save must read, in the middle of the documented upgrade.
 
-**What no fix can reach.** An old backup does not tell a save from a load, nor name its inputs. If a relation from one was made from another data set, changes of that go unnoticed.
+**Other data sets.** An old backup does not tell a save from a load, nor name its inputs. We first took that to be beyond any fix. Its relations now get the note once any other data set has been appended to, or loaded since the restore.
+A note is also all that a known input elsewhere gives. A change that came before the backup, or that this cluster never saw, cannot be known.
 
 **Cost.** Relations that were only loaded may get the note, until an empty file is appended to them.
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
@@ -87,7 +88,9 @@ final class UnrecordedSaves {
             .filter(input ->
                 staleness
                     .find(input.dataset(), input.relation())
-                    .filter(stored -> mayBeStale(stored, input.dataset(), state))
+                    .filter(stored ->
+                        mayBeStale(stored, input.dataset(), state)
+                            || mayBeOutgrownElsewhere(stored, input.dataset(), state))
                     .isPresent())
             .map(Staleness::nameOf)
             .toList();
@@ -120,6 +123,29 @@ final class UnrecordedSaves {
 
   private static boolean isUnmarked(StoredRelation stored, Catalogue state) {
     return stored.origin() == RowOrigin.PERHAPS_SAVED && state.recipe(stored.created()).isEmpty();
+  }
+
+  /**
+   * An old backup does not say which data sets a save was made from, so a load into any counts. One
+   * that has only been restored from such a backup, or that began with a save, has not changed.
+   */
+  private static boolean mayBeOutgrownElsewhere(
+      StoredRelation stored, String name, Catalogue state) {
+    String own = DatasetName.parse(name).dataset();
+    return stored.origin() == RowOrigin.UNRECORDED
+        && state.all(DatasetEntry.class).stream()
+            .filter(other -> !other.isTag() && !other.name().equals(own))
+            .anyMatch(other ->
+                other.relations().stream()
+                    .anyMatch(each -> hasChanged(each, other, stored.version())));
+  }
+
+  private static boolean hasChanged(StoredRelation relation, DatasetEntry dataset, long since) {
+    return switch (relation.origin()) {
+      case UNRECORDED -> relation.version() > relation.created();
+      case SAVED -> relation.version() > Math.max(since, dataset.created());
+      default -> relation.version() > Math.min(since, relation.created());
+    };
   }
 
   /** Takes a load's only relation to be loaded, if that was in doubt and it has gained no rows. */
