@@ -25,6 +25,7 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
 import org.accrete.compiler.planner.context.StoredNames;
+import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.worklist.SemijoinReduction;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
@@ -194,7 +195,7 @@ final class InterpretedQuery {
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
         if (next instanceof NextAction.Done(Map<String, Table> answers, _)) {
           program.outputs().stream()
-              .filter(_ -> !answers.isEmpty())
+              .filter(output -> SortPlanner.isSorted(output) || saving.isEmpty())
               .forEach(output ->
                   requireOrder(
                       output,

@@ -2,9 +2,13 @@ package org.accrete.verification.reference;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -14,14 +18,18 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Type;
 import org.accrete.server.library.RuleLibrary;
+import org.accrete.verification.library.WorkedInputs;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -80,6 +88,36 @@ class RefreshesAgreeTest {
           }
         });
     assertTrue(continued.get() >= 4, () -> "only " + continued + " refreshes continued");
+  }
+
+  /** The last rows of each input arrive one at a time, so some steps rightly fail. */
+  @ParameterizedTest
+  @MethodSource("org.accrete.server.library.RuleLibrary#names")
+  void onEveryLibraryProgram(String name) throws IOException {
+    Program program = Compiler.compile(Example.FILE, ".include \"" + name + "\"");
+    Map<String, Set<List<Value>>> given = WorkedInputs.of(name, program);
+    var query =
+        new InterpretedQuery(2, new PlannerThresholds(0, 1000, 40, 4, 20, 0), new Random(1));
+    var save = new InterpretedSave(program, query);
+    Map<String, List<List<Value>>> loaded = new HashMap<>();
+    for (int withheld = 2; withheld >= 0; withheld--) {
+      for (Relation input : program.inputs()) {
+        List<List<Value>> all =
+            given.getOrDefault(input.name(), Set.of()).stream()
+                .sorted(Comparator.comparing(Object::toString))
+                .toList();
+        int from = loaded.getOrDefault(input.name(), List.of()).size();
+        int to = all.size() > 6 ? all.size() - withheld : all.size();
+        if (to > from || withheld == 2) {
+          query.loadClustered(input.name(), input.types(), all.subList(from, to), 0);
+          loaded.put(input.name(), all.subList(0, to));
+        }
+      }
+      Outcome expected =
+          ReferenceEvaluator.evaluate(program, loaded, new StepBudget(Long.MAX_VALUE));
+      assertTrue(withheld > 0 || expected instanceof Outcome.Fixpoint);
+      save.run(expected, 0);
+    }
   }
 
   @Test
