@@ -137,8 +137,12 @@ class RepartitioningTest extends QueryScenario {
     assertTrue(finish(submit(ADA, request(REACH))).reason().isEmpty());
   }
 
-  /** The next leader finds these edits in the log, as if an earlier release had made them. */
   private void takeOverAfter(List<CatalogueEntry> puts, List<EntryKey> removals) {
+    takeOverAfter(cluster, puts, removals);
+  }
+
+  /** The next leader finds these edits in the log, as if an earlier release had made them. */
+  static void takeOverAfter(LeaderFixture cluster, List<CatalogueEntry> puts, List<EntryKey> removals) {
     LogEntry last = cluster.committedState.asLogEntry();
     LogEntry next =
         new LogEntry(

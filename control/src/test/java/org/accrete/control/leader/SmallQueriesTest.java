@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import org.accrete.control.state.FixedPartitions;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -207,6 +208,24 @@ class SmallQueriesTest {
     attempts.getFirst().outcome.complete(new FusedOutcome.NotSmall("it is large"));
     cluster.pass(100);
     assertTrue(cluster.state().find(RunningStage.class, query).isPresent());
+  }
+
+  @Test
+  void noIndexIsBuiltFromAPlanForTheFormerPartitions() {
+    long load = cluster.beginLoad("holds-it-up", false);
+    cluster.partitions = 0;
+    RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
+    long query = submit(1);
+    cluster.ask(new LeaderRequest.AbortLoad(LeaderFixture.ADA, load), LeaderReply.Done.class);
+    submit(2);
+    assertNotEquals(4, cluster.state().view().placement().size());
+    Attempt outdated = attempts.getFirst();
+    assertEquals(4, outdated.plan.partitions());
+    outdated.outcome.complete(new FusedOutcome.LacksIndex(0));
+    cluster.pass(20);
+    assertEquals(Optional.empty(), cluster.state().find(RunningStage.class, query).map(RunningStage::id));
+    assertEquals(3, attempts.size());
+    assertNotEquals(4, attempts.getLast().plan.partitions());
   }
 
   @Test
