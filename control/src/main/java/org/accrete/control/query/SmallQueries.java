@@ -303,7 +303,8 @@ final class SmallQueries {
                 evaluating.attempts().getFirst().atMillis());
       }
       case FusedOutcome.NotSmall(String reason) -> giveUpPlan(query, reason);
-      case FusedOutcome.LacksIndex _ when evaluating.plan().plan().partitions() != rebalancer.partitions() ->
+      case FusedOutcome.LacksIndex _
+          when evaluating.plan().plan().partitions() != rebalancer.partitions() ->
           query.phase = new SmallQuery.Queued(workingState.millis());
       case FusedOutcome.LacksIndex(int store) ->
           buildIfWorthwhile(query, evaluating.plan().indexBuilds().get(store));

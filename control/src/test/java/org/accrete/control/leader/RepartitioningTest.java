@@ -142,7 +142,8 @@ class RepartitioningTest extends QueryScenario {
   }
 
   /** The next leader finds these edits in the log, as if an earlier release had made them. */
-  static void takeOverAfter(LeaderFixture cluster, List<CatalogueEntry> puts, List<EntryKey> removals) {
+  static void takeOverAfter(
+      LeaderFixture cluster, List<CatalogueEntry> puts, List<EntryKey> removals) {
     LogEntry last = cluster.committedState.asLogEntry();
     LogEntry next =
         new LogEntry(

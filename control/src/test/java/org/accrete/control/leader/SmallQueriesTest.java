@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.state.FixedPartitions;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -20,6 +19,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SharedProgram;
@@ -223,7 +223,8 @@ class SmallQueriesTest {
     assertEquals(4, outdated.plan.partitions());
     outdated.outcome.complete(new FusedOutcome.LacksIndex(0));
     cluster.pass(20);
-    assertEquals(Optional.empty(), cluster.state().find(RunningStage.class, query).map(RunningStage::id));
+    assertEquals(
+        Optional.empty(), cluster.state().find(RunningStage.class, query).map(RunningStage::id));
     assertEquals(3, attempts.size());
     assertNotEquals(4, attempts.getLast().plan.partitions());
   }
