@@ -99,9 +99,11 @@ public record ClusterReport(
    *
    * @param wanted what the operator asked for, or the number of hosts if that is less
    * @param possible less than that while too few hosts are up and have room
+   * @param incomplete how many partitions lack a copy, even one that no live node can supply
    * @param warnings why some copy will not be made until the operator acts
    */
-  public record Copies(int wanted, int possible, List<LostRelation> lost, List<String> warnings) {}
+  public record Copies(
+      int wanted, int possible, int incomplete, List<LostRelation> lost, List<String> warnings) {}
 
   /** A stored relation of which some part is on no live node. */
   public record LostRelation(String dataset, String relation) {}

@@ -87,6 +87,7 @@ public final class ReplicationPolicy {
     return new ClusterReport.Copies(
         wanted,
         (int) Math.min(wanted, placed),
+        replicaTracker.incomplete(),
         lost,
         Stream.of(describe(lost), oneRack(), fullDisk(), lostAnswers())
             .flatMap(Optional::stream)

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -151,7 +152,24 @@ public final class ReplicaTracker {
 
   /** How many partitions lack a copy that the live nodes could hold. */
   public int underReplicated() {
-    return (int) state.view().placement().stream().filter(each -> !hasEveryCopy(each)).count();
+    return countLacking(FileReport::repairing);
+  }
+
+  /** The same, with those that lack only lost parts. */
+  public int incomplete() {
+    return countLacking(FileReport::partial);
+  }
+
+  private int countLacking(Function<FileReport, Set<Integer>> lacking) {
+    return (int)
+        state.view().placement().stream()
+            .filter(each ->
+                !hasEveryCopy(
+                    each,
+                    node ->
+                        hasReported(
+                            node, report -> !lacking.apply(report).contains(each.partition()))))
+            .count();
   }
 
   /** The tables of which some part is on no live node. */
@@ -209,14 +227,14 @@ public final class ReplicaTracker {
     return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
   }
 
-  private boolean hasEveryCopy(ReplicaSet replicaSet) {
+  private boolean hasEveryCopy(ReplicaSet replicaSet, Predicate<NodeId> isWhole) {
     ClusterView view = state.view();
-    return areWhole(replicaSet.holders(), replicaSet.partition(), view.copies())
-        && areWhole(replicaSet.allHolders(), replicaSet.partition(), view.irreplaceableCopies());
+    return areWhole(replicaSet.holders(), isWhole, view.copies())
+        && areWhole(replicaSet.allHolders(), isWhole, view.irreplaceableCopies());
   }
 
-  private boolean areWhole(List<NodeId> holders, int partition, int copies) {
-    List<NodeId> whole = holders.stream().filter(node -> isWhole(node, partition)).toList();
+  private boolean areWhole(List<NodeId> holders, Predicate<NodeId> isWhole, int copies) {
+    List<NodeId> whole = holders.stream().filter(isWhole).toList();
     return state.view().areSpreadEnough(whole, holders, copies);
   }
 

@@ -96,7 +96,7 @@ class ReplicationTest extends QueryScenario {
     cluster.kill(2);
     cluster.kill(3);
 
-    assertEquals(new ClusterReport.Copies(3, 2, List.of(), List.of()), status().copies());
+    assertEquals(new ClusterReport.Copies(3, 2, 0, List.of(), List.of()), status().copies());
     assertTrue(status().degraded());
   }
 
@@ -123,6 +123,7 @@ class ReplicationTest extends QueryScenario {
     assertEquals(0, status().underReplicated(), "the drain waits for these partitions");
     assertEquals(0, status().nodes().getLast().held());
     assertTrue(status().degraded());
+    assertEquals(4, status().copies().incomplete());
   }
 
   @Test

@@ -107,7 +107,9 @@ final class MetricsRoute {
         gauge("epoch", "Rises with every change of members or leader", status.epoch()),
         gauge("partitions", "Partitions of every table", status.partitions()),
         gauge(
-            "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated()),
+            "partitions_under_replicated",
+            "Partitions that lack a copy",
+            status.copies().incomplete()),
         gauge("partitions_moving", "Partitions being handed over", status.moving()),
         degraded(status.degraded()),
         coordinators(status.coordination().coordinators()),

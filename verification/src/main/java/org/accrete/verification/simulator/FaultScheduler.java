@@ -245,7 +245,7 @@ final class FaultScheduler {
    * Whether the status shows no lack of copies, and knows that the host's earlier processes ended.
    */
   private static boolean isOver(List<SimulatedMachine> host, ClusterReport status) {
-    return status.underReplicated() == 0
+    return status.copies().incomplete() == 0
         && host.stream()
             .allMatch(
                 machine -> status.nodes().stream().allMatch(node -> isCurrent(node, machine)));

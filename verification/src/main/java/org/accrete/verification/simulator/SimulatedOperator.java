@@ -22,7 +22,7 @@ record SimulatedOperator(SimulatedCluster cluster, SimulatedClient client, Promi
     long deadline = cluster.timeline.now() + nanos;
     Predicate<ClusterReport> settled =
         status ->
-            status.underReplicated() == 0
+            status.copies().incomplete() == 0
                 && status.moving() == 0
                 && status.nodes().size() == cluster.machines.size()
                 && status.nodes().stream().allMatch(this::isAsReported);
@@ -40,7 +40,7 @@ record SimulatedOperator(SimulatedCluster cluster, SimulatedClient client, Promi
   CompletableFuture<Void> countCopies() {
     PartCopies copies = new PartCopies(cluster);
     return client
-        .poll("every copy", ClusterService::cluster, status -> status.underReplicated() == 0)
+        .poll("every copy", ClusterService::cluster, status -> status.copies().incomplete() == 0)
         .thenAccept(status -> {
           for (Part part : copies.stored()) {
             monitor.observe(

@@ -10,7 +10,10 @@ final class RedundancyReturns implements Promise {
       long up =
           cluster.nodes().stream().filter(node -> node.state() == ClusterReport.State.UP).count();
       require(
-          cluster.underReplicated() == 0 && cluster.moving() == 0 && up == liveNodes,
+          cluster.underReplicated() == 0
+              && cluster.copies().incomplete() == 0
+              && cluster.moving() == 0
+              && up == liveNodes,
           () -> liveNodes + " nodes are alive, but the cluster stays at " + cluster);
     }
   }

@@ -21,7 +21,8 @@ final class MembershipFlaws {
           new Flaw(
               "CLUSTERED_LOADS_HAVE_TWO_COPIES",
               drill("ONE_COPY_OVERWRITTEN_AND_ANOTHER_DESTROYED"),
-              edit("ReplicationPolicy", "if (!state.isIrreplaceable(table)) {", "if (false) {"), edit("LastCopies", "workingState.put(new IrreplaceableTable(table));", "")),
+              edit("ReplicationPolicy", "if (!state.isIrreplaceable(table)) {", "if (false) {"),
+              edit("LastCopies", "workingState.put(new IrreplaceableTable(table));", "")),
           new Flaw(
               "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
               drill("FAULT_IN_A_CLUSTERED_LOAD"),

@@ -404,7 +404,7 @@ final class PromisesTest {
         copies,
         0,
         true,
-        new ClusterReport.Copies(3, 3, List.of(), List.of()),
+        new ClusterReport.Copies(3, 3, 0, List.of(), List.of()),
         List.of(),
         new ClusterReport.Coordination("", 3, 3, List.of()));
   }
