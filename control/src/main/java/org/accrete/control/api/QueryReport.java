@@ -15,7 +15,8 @@ import org.accrete.runtime.port.StageUsage;
  * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
  * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out a lost node's last
  *     few tenths of a second
- * @param resources the sum over all its stages, those that were given up included
+ * @param resources the sum over all its stages, those that were given up included, and the last
+ *     copies of its answer
  * @param outputs empty unless it is complete, or only its save was refused
  * @param stages those that have sealed, then the one that is running
  * @param stageSecondsLeft until the running stage has read its input, where that can be estimated

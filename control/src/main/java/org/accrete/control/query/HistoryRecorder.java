@@ -142,6 +142,11 @@ final class HistoryRecorder {
     }
   }
 
+  /** For what a query causes while none of its stages runs. */
+  void charge(ActiveQuery run, ResourceUsage cost) {
+    workingState.put(state.get(QueryHistoryEntry.class, run.id()).plusResources(cost));
+  }
+
   private void saveHandoverCost(ActiveQuery run) {
     addToLastRecovery(run, run.handoverCost.take());
   }

@@ -458,7 +458,9 @@ final class QueryScheduler {
     stages.requireCopies(done.tables());
     // A load or a rewrite waits for those of its own query.
     boolean awaitsLastCopy =
-        !run.submission.isClustering() && lastCopies.areUnderWay(Table.segmentsOf(done.tables()));
+        !run.submission.isClustering()
+            && lastCopies.areUnderWay(
+                Table.segmentsOf(done.tables()), cost -> historyRecorder.charge(run, cost));
     if (!awaitsLastCopy
         && done.tables().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
       smallQueries.learnFrom(run);

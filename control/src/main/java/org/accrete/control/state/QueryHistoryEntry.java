@@ -88,6 +88,11 @@ public record QueryHistoryEntry(
         resources.plus(stage.usage().resources()));
   }
 
+  public QueryHistoryEntry plusResources(ResourceUsage used) {
+    return new QueryHistoryEntry(
+        query, joined, bytesSent, stages, recoveries, profile, outages, resources.plus(used));
+  }
+
   public QueryHistoryEntry withRecoveries(List<Recovery> replacement) {
     return new QueryHistoryEntry(
         query, joined, bytesSent, stages, List.copyOf(replacement), profile, outages, resources);

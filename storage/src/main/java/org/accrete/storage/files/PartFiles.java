@@ -321,6 +321,10 @@ public final class PartFiles {
     }
   }
 
+  public static long bytesWithParity(Part part) {
+    return part.bytes() + ParityFile.bytes(part);
+  }
+
   public static String parityOf(String name) {
     return PARITY_FOLDER + name.substring(FOLDER.length());
   }
