@@ -15,7 +15,8 @@ That still deleted cheap answers. Refusing there too was weighed and not built: 
 
 **Fix.** What was deleted is now archived. `ArchiveWriter` packs the records of up to 1,024 queries into one replicated file, together with their small answers, since a loop would otherwise leave a file for each.
 The catalogue keeps eight bytes for each query: its id, and a hash of its request's id, so that a late repeat still finds it. `ArchiveReader` shows a query's entries to the ordinary code for as long as one request takes.
-A node that has cached where an answer lay asks again when that file has gone.
+A node that has cached where an answer lay asks again when that file has gone. At first it did so only after a 503, and a run on real processes got a 404 (`ResultCacheTest`).
+A tester also found that the status did not name the answers of a lost archive, which it now does.
 
 **Cost.** Archived queries are not listed. They take disk for a week, and the first request for one reads its whole file. An analyst with very many costly or uncollected answers must drop some.
 By the sizes of the entries, so must one with three million small answers on nodes of 1200M, or with some ten thousand that were not small, whose tables stay in the catalogue. A small node that is lost for good limits the records until it is drained.

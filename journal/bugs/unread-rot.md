@@ -16,6 +16,6 @@ Any code has a bound. A copy that loses two even or two odd pages of a stripe, o
 A replica that is sick or nearly full, or has put a copy off after a loss, is not waited for. Cold replicas fetch the newest table first. Files of small answers get a third copy too, but nothing waits for it.
 `ReplicationTest.loadsSavesAndAnswersWaitForAThirdCopyThatIsUnderWay` shows it.
 
-It costs half as much disk again for answers, and one more copy before each acknowledgement, which has not been timed. At first one tiny answer's copy emptied the whole index cache of a full disk (`DISKS_FILLED_BY_INDEXES`), so indexes now go one at a time.
+It costs half as much disk again for answers, and one more copy before each acknowledgement, which has not been timed. In `CostPerRowTest` a query sends 3% to 64% more, and writes 10% to 42% more. At first one tiny answer's copy emptied the whole index cache of a full disk (`DISKS_FILLED_BY_INDEXES`), so indexes now go one at a time.
 
 **What remains.** Where only two copies can exist, heavy rot in one and the loss of the other leave none. `DamagedFilesTest.theSameWithTwoCopies` is expected to fail.

@@ -90,6 +90,13 @@ class ArchiveTest {
         Refusal.Kind.NOT_FOUND, cluster.refusal(new LeaderRequest.FindResult(first)).kind());
 
     cluster.answerFiles.clear();
+    Part file = cluster.state().all(ArchivedQueries.class).getFirst().records().part();
+    cluster.unavailable.add(file.table());
+    cluster.partial = Set.of(file.partition());
+    cluster.pass(100);
+    String status =
+        cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).toString();
+    assertTrue(status.contains("these queries: " + (first + 1) + ", "), status);
     assertEquals(
         Refusal.Kind.UNAVAILABLE, cluster.refusal(new LeaderRequest.FindResult(first + 1)).kind());
     queries.forEach(query -> cluster.send(new LeaderRequest.Forget(LeaderFixture.ADA, query)));

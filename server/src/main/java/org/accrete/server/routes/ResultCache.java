@@ -7,7 +7,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.ProgramCache;
@@ -104,8 +106,24 @@ final class ResultCache {
     return cache.get(new Name(query, FINAL), () -> describe(request, await(service.result(query))));
   }
 
-  void forget(long query) {
-    cache.removeIf(name -> name.query() == query);
+  /**
+   * A small answer moves when it is archived, so if it cannot be read, the leader is asked again.
+   */
+  <T> T reading(Supplier<CachedResult> find, Function<CachedResult, T> read) {
+    CachedResult cached = find.get();
+    try {
+      return read.apply(cached);
+    } catch (Refusal refusal) {
+      if (cached.answer().relations().stream().allMatch(each -> each.slice().isEmpty())) {
+        throw refusal;
+      }
+      cache.removeIf(name -> name.query() == cached.answer().query());
+      CachedResult fresh = find.get();
+      if (fresh.answer().equals(cached.answer())) {
+        throw refusal;
+      }
+      return read.apply(fresh);
+    }
   }
 
   CachedResult snapshot(RouteRequest request, long query, long sequence) {

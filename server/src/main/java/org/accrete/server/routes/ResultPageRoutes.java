@@ -76,23 +76,8 @@ final class ResultPageRoutes {
         rows -> new DatasetInfo.Page(true, version, relation.rows(), columns, rows));
   }
 
-  /** A small answer moves when it is archived, so a file that cannot be read is asked for again. */
   private HttpReply outputPage(RouteRequest request) {
-    String name = request.text("relation");
-    ResultCache.CachedResult cached = answer(request);
-    try {
-      return outputPage(request, cached);
-    } catch (Refusal refusal) {
-      if (!refusal.kind().isWorthRepeating() || cached.relation(name).slice().isEmpty()) {
-        throw refusal;
-      }
-      results.forget(request.id("query"));
-      ResultCache.CachedResult fresh = answer(request);
-      if (fresh.relation(name).equals(cached.relation(name))) {
-        throw refusal;
-      }
-      return outputPage(request, fresh);
-    }
+    return results.reading(() -> answer(request), found -> outputPage(request, found));
   }
 
   private ResultCache.CachedResult answer(RouteRequest request) {

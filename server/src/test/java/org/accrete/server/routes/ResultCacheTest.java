@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.ProgramCache;
+import org.accrete.compiler.check.ResultDirectives;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
@@ -25,6 +27,8 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
@@ -78,6 +82,41 @@ class ResultCacheTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, () -> readAt(125)).kind());
     }
+  }
+
+  @Test
+  void aSmallAnswerIsFollowedIntoItsArchive() {
+    leadersReply = CompletableFuture.completedFuture(inFile(1));
+    readAt(0);
+    leadersReply = CompletableFuture.completedFuture(inFile(2));
+    Function<ResultCache.CachedResult, QueryResult> read =
+        found ->
+            Optional.of(found.answer())
+                .filter(inFile(2)::equals)
+                .orElseThrow(() -> Refusal.notFound("these rows are gone"));
+    assertEquals(
+        inFile(2),
+        results.reading(
+            () ->
+                new ResultCache.CachedResult(readAt(1), ResultDirectives.ofOutdated("", List.of())),
+            read));
+  }
+
+  private static QueryResult inFile(long table) {
+    var slice = new AnswerFile.Slice(new Part(table, 0, 0, 1, 8, 0), new AnswerFile.Extent(0, 8));
+    return new QueryResult(
+        1,
+        true,
+        7,
+        "",
+        List.of(
+            new QueryResult.Relation(
+                RelationSchema.ofNumbers("a", "x"),
+                1,
+                0,
+                List.of(),
+                Optional.of(slice),
+                List.of())));
   }
 
   @Test
