@@ -106,7 +106,8 @@ public final class DatasetBudget {
     if (fillsDisks(files.heldBy(caller.analyst()))) {
       throw Refusal.failed(
           "the disks are full for you: your %s take %d MiB of them, which is your share; drop some, or add nodes"
-              .formatted(what, files.heldBy(caller.analyst()) >> 20));
+                  .formatted(what, files.heldBy(caller.analyst()) >> 20)
+              + ArchivedQueries.adviceOnDropping(state, caller.analyst()));
     }
   }
 

@@ -111,8 +111,9 @@ final class SubmissionBudget {
     if (isFullOfAnswers(analyst)) {
       throw Refusal.failed(
           ("the records of your answers take %d MiB on the coordinators, which is your share; drop"
-                  + " some with `accrete drop --query ID`, or give the nodes more --memory")
-              .formatted(kept.heldBy(analyst) >> 20));
+                      + " some with `accrete drop --query ID`, or give the nodes more --memory")
+                  .formatted(kept.heldBy(analyst) >> 20)
+              + ArchivedQueries.adviceOnDropping(state, analyst));
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Hashing;
@@ -32,12 +33,28 @@ public record ArchivedQueries(
     @Tag(6) AnswerFile.Slice records,
     @Tag(7) List<StagedAnswer> staged)
     implements CatalogueEntry {
+  private static final int MOST_NAMED = 100;
+
   /** One table of a query's answer. */
   public record StagedAnswer(@Tag(1) long query, @Tag(2) long table) {}
 
   /** An element of {@link #index}. */
   public static long indexed(String receipt, long offset) {
     return Hashing.bytes(receipt.getBytes(UTF_8)) << Integer.SIZE | Math.toIntExact(offset);
+  }
+
+  /** Ends a refusal that asks the analyst to drop queries, since no listing has these. */
+  public static String adviceOnDropping(Catalogue state, String analyst) {
+    String oldest =
+        state.all(ArchivedQueries.class).stream()
+            .filter(archive -> archive.analyst.equals(analyst))
+            .flatMapToLong(archive -> archive.queries().sorted())
+            .limit(MOST_NAMED)
+            .mapToObj(Long::toString)
+            .collect(Collectors.joining(", "));
+    return oldest.isEmpty()
+        ? ""
+        : ". Your archived queries count too, and the oldest are " + oldest;
   }
 
   public LongStream queries() {

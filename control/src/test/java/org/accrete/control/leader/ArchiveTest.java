@@ -25,6 +25,7 @@ import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.port.FusedOrder;
@@ -104,25 +105,30 @@ class ArchiveTest {
     assertEquals(Set.of(), listedParts());
   }
 
+  @Test
+  void aRefusalForTooManyAnswersNamesArchivedOnesToDrop() {
+    cluster.disk = new DiskUsage(0, 1000, Optional.empty());
+    cluster.pass(2000);
+    LeaderRequest more = new LeaderRequest.Submit(LeaderFixture.ADA, request(QUERIES));
+    String message = cluster.refusal(more).message();
+    assertTrue(message.contains("are %d, %d, ".formatted(queries.get(0), queries.get(1))), message);
+  }
+
   private Set<Part> listedParts() {
     return cluster.state().all(TableParts.class).stream()
         .flatMap(table -> table.parts().stream())
         .collect(Collectors.toSet());
   }
 
+  private static QueryRequest request(int number) {
+    return new QueryRequest(
+        "r" + number, "p.dl", program(number), Optional.empty(), Map.of(), Optional.empty(), 0, 0);
+  }
+
   private long submit(int number) {
-    QueryRequest request =
-        new QueryRequest(
-            "r" + number,
-            "p.dl",
-            program(number),
-            Optional.empty(),
-            Map.of(),
-            Optional.empty(),
-            0,
-            0);
     return cluster
-        .ask(new LeaderRequest.Submit(LeaderFixture.ADA, request), LeaderReply.Queries.class)
+        .ask(
+            new LeaderRequest.Submit(LeaderFixture.ADA, request(number)), LeaderReply.Queries.class)
         .statuses()
         .getFirst()
         .id();
