@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  * What one crash costs each kind of {@link LongStage}, by the client's clock and by the query's own
  * report. The input grows until the stage lasts over three minutes.
  */
-record CrashScenario(ScenarioContext context) {
+final class CrashScenario {
   private static final double LEAST_SECONDS = 180;
   private static final double AIMED_SECONDS = 215;
-  private static final List<Double> CRASHES_AT = List.of(0.9, 0.5, 0.12);
+  private static final List<Double> CRASHES_AT = List.of(0.12, 0.5, 0.9);
   private static final Duration TIME_AWAY = Duration.ofSeconds(5);
 
   /** One run, and when its longest stage ran. A load counts as one stage, and reports no loss. */
@@ -36,7 +36,17 @@ record CrashScenario(ScenarioContext context) {
       double stageAtSeconds,
       double stageSeconds,
       double reportedSeconds,
+      long work,
       Map<String, String> answer) {}
+
+  private final ScenarioContext context;
+
+  /** The data set that queries share, by its rows. There is at most one. */
+  private final Map<Long, String> loaded = new TreeMap<>();
+
+  CrashScenario(ScenarioContext context) {
+    this.context = context;
+  }
 
   void run() throws InterruptedException {
     for (LongStage kind : LongStage.values()) {
@@ -44,6 +54,12 @@ record CrashScenario(ScenarioContext context) {
         compare(kind);
       }
     }
+    dropLoaded();
+  }
+
+  private void dropLoaded() {
+    loaded.values().forEach(context.client()::drop);
+    loaded.clear();
   }
 
   private void compare(LongStage kind) throws InterruptedException {
@@ -63,12 +79,14 @@ record CrashScenario(ScenarioContext context) {
       }
       context.note(
           kind + (ofLeader ? ", leader killed" : ", worker killed"),
-          "%.0f s into the stage: %.1f s, %.1f s more (%.1f in the stage), %.1f s reported",
+          "%.0f s into the stage: %.1f s, %.1f s more (%.1f in the stage), %.1f s reported, %.1f s"
+              + " by the rows handled",
           atSeconds - hit.stageAtSeconds,
           hit.seconds,
           hit.seconds - calm.seconds,
           hit.stageSeconds - calm.stageSeconds,
-          hit.reportedSeconds);
+          hit.reportedSeconds,
+          calm.stageSeconds * (double) (hit.work - calm.work) / (double) calm.work);
     }
   }
 
@@ -105,7 +123,11 @@ record CrashScenario(ScenarioContext context) {
     AtomicReference<Run> run = new AtomicReference<>();
     ScenarioContext.together(
         List.of(fault, () -> run.compareAndSet(null, work(kind, dataset, rows))));
-    context.client().drop(dataset);
+    if (loaded.containsValue(dataset)) {
+      context.client().dropViews(dataset, "all");
+    } else {
+      context.client().drop(dataset);
+    }
     return Objects.requireNonNull(run.get());
   }
 
@@ -113,7 +135,11 @@ record CrashScenario(ScenarioContext context) {
     if (kind == LongStage.LOAD) {
       return ScenarioContext.freshName();
     } else if (kind != LongStage.REFRESH) {
-      return context.load(LongStage.edges(0, rows));
+      if (!loaded.containsKey(rows)) {
+        dropLoaded();
+        loaded.put(rows, context.load(LongStage.edges(0, rows)));
+      }
+      return Objects.requireNonNull(loaded.get(rows));
     }
     long before = rows / 100;
     String dataset = context.load(LongStage.edges(0, before));
@@ -128,14 +154,14 @@ record CrashScenario(ScenarioContext context) {
   private Run work(LongStage kind, String dataset, long rows) {
     long startNanos = System.nanoTime();
     if (kind == LongStage.LOAD) {
-      DatasetInfo loaded =
+      DatasetInfo info =
           context
               .client()
               .load(dataset, false, (_, _) -> {})
               .upload(List.of(LongStage.edges(0, rows)));
       double seconds = (System.nanoTime() - startNanos) / 1e9;
-      String stored = Long.toString(loaded.relations().getFirst().loadedRows());
-      return new Run(seconds, "the load", 0, seconds, Double.NaN, Map.of("edge", stored));
+      String stored = Long.toString(info.relations().getFirst().loadedRows());
+      return new Run(seconds, "the load", 0, seconds, Double.NaN, 1, Map.of("edge", stored));
     }
     QueryStatus status =
         kind == LongStage.REFRESH
@@ -158,6 +184,7 @@ record CrashScenario(ScenarioContext context) {
         longest.atSeconds(),
         longest.seconds(),
         status.recoveries().stream().mapToDouble(QueryStatus.Recovery::lostSeconds).sum(),
+        longest.work(),
         answer);
   }
 

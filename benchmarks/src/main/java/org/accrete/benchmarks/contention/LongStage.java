@@ -5,7 +5,7 @@ import java.util.Locale;
 /** The kinds of work that {@link CrashScenario} interrupts, each with rules that mostly do it. */
 enum LongStage {
   LOAD(""),
-  INDEX("out(x, z) :- edge(x, y, 0), edge(z, y, _)."),
+  INDEX("out(x, n + 1) :- out(y, n), n < 3, edge(x, y, _)."),
   SLICES(
       """
       out(d, n) :- d = range(0, 2), n = count : {
@@ -24,7 +24,11 @@ enum LongStage {
       out(x, 0) :- edge(x, _, 0).
       out(x, n * 4 + k) :- out(x, n), n < 1000, k = range(0, 4).
       """),
-  ORDERING("out(1, n) :- m = median y : { edge(_, y, _) }, n = to_number(m)."),
+  ORDERING(
+      """
+      .decl sorted(to: number, from: number) .output sorted(order="to desc")
+      sorted(y, x) :- edge(x, y, _).
+      """),
   SEAL(
       """
       .decl spread(from: number, deviation: float) .output spread
