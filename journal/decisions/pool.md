@@ -47,7 +47,7 @@ A node of 512 MiB had reached 521, and a margin of 32 MiB was added without a ca
 That is 168, and the C library's own arenas come on top, where the plan had 160. With `-XX:ArchiveRelocationMode=0` only the 32 MiB of the cache that are written become private. The three nodes' peaks fell from 419, 409 and 407 MiB to 402, 378 and 376, with an engine that was 28 MiB larger.
 The price is that the cache lies at a fixed address. The collector's tables are now counted too.
 
-**We then removed the margin, which was wrong.** A node in the fault run reached 513 MiB, since the engine had taken nearly all that was saved. The margin is back, and the first five minutes of a fault run then peaked at 476. The table above is of a node without faults, so what faults add to it has not been traced.
+**We then removed the margin, which was wrong.** A node in the fault run reached 513 MiB, since the engine had taken nearly all that was saved. The margin is back, and the first five minutes of a fault run then peaked at 476. The table above is of a node without faults. [What faults add](../bugs/compiled-code-outgrows-the-node.md) was traced later.
 
 ## Eight heavy queries
 

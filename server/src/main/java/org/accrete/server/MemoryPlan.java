@@ -10,29 +10,30 @@ import java.util.stream.Stream;
  * @param heapBytes frames in flight, blocks being loaded, symbols and the catalogue
  * @param directBytes socket buffers
  * @param budgetBytes the engine's {@code Memory}
+ * @param codeBytes compiled code, which grows for as long as a node meets new programs and faults
  */
-public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
+public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes, long codeBytes) {
   private static final long MEBIBYTE = 1 << 20;
 
-  /** Compiled code, the compiler's working memory, class metadata and thread stacks. */
-  private static final long RUNTIME_BYTES = 160 * MEBIBYTE;
+  /** Class metadata, the compiler's working memory, thread stacks and the C library's own. */
+  private static final long RUNTIME_BYTES = 152 * MEBIBYTE;
 
   /** The collector's bitmaps and card tables take one part in this many of the heap's size. */
   private static final int COLLECTOR_DIVISOR = 32;
 
-  /**
-   * Under faults the compiler and the C library can take more still. The engine spares this, out of
-   * what it has beyond 64 MiB.
-   */
-  private static final long MARGIN_BYTES = 32 * MEBIBYTE;
-
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
     long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
-    long runtime = RUNTIME_BYTES + heap / COLLECTOR_DIVISOR;
-    long budget = Math.max(totalBytes - heap - direct - runtime, 32 * MEBIBYTE);
-    long margin = Math.clamp(budget - 64 * MEBIBYTE, 0, MARGIN_BYTES);
-    return new MemoryPlan(heap, direct, budget - margin);
+    long code = Math.clamp(totalBytes / 32, 64 * MEBIBYTE, 128 * MEBIBYTE);
+    // The JVM describes compiled code in half as many bytes again.
+    long runtime = RUNTIME_BYTES + heap / COLLECTOR_DIVISOR + code + code / 2;
+    long budget = Math.max(totalBytes - heap - direct - runtime, leastBudget(totalBytes));
+    return new MemoryPlan(heap, direct, budget, code);
+  }
+
+  /** The smallest nodes can have an engine only if their socket buffers are not all in use. */
+  private static long leastBudget(long totalBytes) {
+    return Math.clamp((totalBytes - 328 * MEBIBYTE) / 2, 32 * MEBIBYTE, 92 * MEBIBYTE);
   }
 
   /** What the JVM of a node with this many worker threads should be started with. */
@@ -41,6 +42,7 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
         List.of(
             "-Xmx" + heapBytes / MEBIBYTE + "m",
             "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
+            "-XX:ReservedCodeCacheSize=" + codeBytes / MEBIBYTE + "m",
             "-XX:+UseG1GC",
             // The compiler frees much native memory, which the C library would otherwise keep.
             "-XX:TrimNativeHeapInterval=2000",
