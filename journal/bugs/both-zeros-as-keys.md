@@ -1,15 +1,20 @@
-# An old `min` relation with both zeros as keys has two rows
+# An old `min` relation with both zeros as keys had two rows
 
-**This is open, and the stored data allows no fix.** It was found when [-0.0 became 0.0](../decisions/negative-zero.md). An independent review of 7143d708 noticed
-that its test had come to assert the wrong outcome.
+**Found** when [-0.0 became 0.0](../decisions/negative-zero.md). An independent review of 7143d708 noticed that its test had come to assert the wrong outcome.
 
-**How it shows.** A release of format 3 or earlier saved `least(v: float, min id: number)` with the rows (0.0, 1) and (-0.0, 2). Read without `min`, it now has (0, 1)
+**How it showed.** A release of format 3 or earlier saved `least(v: float, min id: number)` with the rows (0.0, 1) and (-0.0, 2). Read without `min`, it had (0, 1)
 and (0, 2), where a fresh save has only the first.
 
 **Why nothing can choose the row.** Those releases kept no recipe, and a stored schema has only names and types. The same two rows are what the program with `max` saved, whose
-right answer is (0, 2), and what the program with no merged column saved, whose right answer is both. Any choice deletes a right row of one of them, and a refusal
-would lock away the third, which is sound.
+right answer is (0, 2), and what the program with no merged column saved, whose right answer is both.
 
-**What helps.** A program that declares the column with `min` gets the right row. Saving the relation again mends it, and queries of such old saves get a note that says to do so.
+**Fix.** A query fails if it reads, without a merged column, an old save that has one row for each key but zero. The leader adds an assertion to its text for that (`SplitZeros`), and the message says to save the relation again.
+The owner of a sound relation of that shape appends an empty file to it. The assertion needs no sign of a zero, so it also works after the table has been converted.
 
-**Test.** An expected failure in `NegativeZeroUpgradeTest`.
+**A wrong guess.** We first looked for the two rows in the table's statistics. Their sample has only one row in 16, however small the table.
+
+**Cost.** A query of an old save whose float keys span zero is compiled twice, and counts the rows of each key.
+
+**Still open.** A relation of over 2^20 rows is not examined, since each small query would then read it whole. Nor is one that nothing shows to be a save, as after a restore of an old backup. Neither has a test.
+
+**Test.** `NegativeZeroUpgradeTest`.

@@ -19,7 +19,8 @@ import org.accrete.core.rows.RelationSchema;
 public record Links(String section, List<Lookup> lookups) {
   public static final Links NONE = new Links("", List.of());
 
-  private static final String HEADING = "\n" + SourceText.lineMarker(Linker.STORED_RELATIONS, 1);
+  /** What a section begins with. */
+  public static final String HEADING = "\n" + SourceText.lineMarker(Linker.STORED_RELATIONS, 1);
 
   /**
    * A place in which one of the program's relations was looked for.

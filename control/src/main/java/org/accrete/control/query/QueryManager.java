@@ -186,6 +186,9 @@ public final class QueryManager implements ClusteringQueries {
     return intake.submit(
         caller,
         request,
+        compiled ->
+            SplitZeros.guard(request, compiled, datasets::named, state)
+                .map(guarded -> submit(caller, guarded, ifMatch)),
         compiled -> {
           long query = accept(caller, request, ifMatch, compiled, atMillis);
           workingState.put(new RequestReceipt(name, query, atMillis));

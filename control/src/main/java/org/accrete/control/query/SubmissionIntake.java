@@ -49,13 +49,20 @@ final class SubmissionIntake {
 
   /** Calls {@code accept} once the request is compiled and there is room for it in the log. */
   DeferredReply submit(
-      Caller caller, QueryRequest request, Function<CompiledQuery, LeaderReply> accept) {
+      Caller caller,
+      QueryRequest request,
+      Function<CompiledQuery, Optional<DeferredReply>> instead,
+      Function<CompiledQuery, LeaderReply> accept) {
     checkRoom(caller.analyst(), request.bytes());
     return whileCompiling(
         caller,
         request,
         () -> request,
         compiled -> {
+          Optional<DeferredReply> other = instead.apply(compiled);
+          if (other.isPresent()) {
+            return other.get();
+          }
           long loggedBytes = budget.bytesOf(request, compiled);
           long bytes = loggedBytes + compiled.heapBytes();
           return () -> {

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,16 +60,17 @@ class NegativeZeroUpgradeTest {
 
       client.json("query --dataset least -D declared -e \"%s\"".formatted(LEAST.formatted("min")));
       assertEquals(List.of("0\t1"), shell.sortedLines("declared/least.csv"));
-      client.json("query --dataset least -D undeclared -e \"%s\"".formatted(LEAST.formatted("")));
+      client
+          .run("query --dataset least -e \"%s\"".formatted(LEAST.formatted("")))
+          .expect(1, "told 0.0 from -0.0");
       // A file says nothing of a merged column, so it gives both rows.
       shell.write("least.facts", "-0\t2\n0\t1\n");
       shell.json("run -D from-file -e \"%s\"".formatted(LEAST.formatted("")));
       assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("from-file/least.csv"));
-      List<String> undeclared = shell.sortedLines("undeclared/least.csv");
-      ExpectedFailure.of(
-          "both-zeros-as-keys.md",
-          "but was: <[0\t1, 0\t2]>",
-          () -> assertEquals(List.of("0\t1"), undeclared));
+      shell.write("none/least.facts", "");
+      client.json("load least --append -F none -e \"%s\"".formatted(LEAST.formatted("")));
+      client.json("query --dataset least -D vouched -e \"%s\"".formatted(LEAST.formatted("")));
+      assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("vouched/least.csv"));
     } finally {
       try (stored) {
         node.destroyForcibly().waitFor();
