@@ -10,6 +10,7 @@
 | One symbol is in UTF-16, with no mark and no line end. | Every second byte is the same control character. | End the line. |
 
 The same words now keep a remark such as `# mass of halo` from being [refused as a header in another order](commented-header-swaps-columns.md). A remark that is only the columns' names, reordered, is still refused, and the message says so.
+A tester found that "by" and "per" are columns' names, and that taking such a header for a remark swapped columns in silence. They no longer count, and "in" counts only towards a refusal.
 
 **What no reader can notice.** A cut at a row's end leaves a shorter table. A cut in an integer, a symbol or a float of free form leaves a table with no final line end, as editors and `"\n".join` write it.
 A list of unrelated names without its header is a list whose header is its first name, which Soufflé skips. Refusing any of these would refuse ordinary files. Gzip and Parquet record their length, so a cut in those is always noticed.

@@ -233,8 +233,16 @@ class DoubtfulTextTest {
   void aSentenceIsNoHeader() throws IOException {
     text("# mass has solar units\n1 2 3 4\n", "mass", CSV, "delimiter=whitespace").fails("remark");
     assertRows("1|2|3", text("# mass of halo\n1\t2\t3\n", "halo snapshot mass"));
-    assertRows("1|2|3", text("# mass by snapshot\n1 2 3\n", "halo snapshot mass", "delimiter= "));
+    assertRows(
+        "1|2|3", text("# mass versus snapshot\n1 2 3\n", "halo snapshot mass", "delimiter= "));
     text("# mass snap halo\n1\t2\t3\n", "halo snapshot mass").fails("another order", "remark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"by", "per", "in"})
+  void aShortWordMayBeAColumn(String word) throws IOException {
+    text("# radius " + word + " mass\n1\t2\t3\n", "mass period radius").fails("another order");
+    assertRows("1", text("# id bx by bz\n1 2 3 4\n", "id", CSV, "delimiter=whitespace"));
   }
 
   @Test

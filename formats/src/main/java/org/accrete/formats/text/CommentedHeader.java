@@ -15,8 +15,8 @@ record CommentedHeader(List<String> names, boolean isDelimited) {
   /** No column is called by these, but for "in" beside "out". */
   private static final Set<String> PROSE =
       Set.of(
-          "the", "is", "are", "was", "were", "has", "have", "in", "of", "with", "and", "for", "by",
-          "per", "each", "its", "their", "versus");
+          "the", "is", "are", "was", "were", "has", "have", "in", "of", "with", "and", "for",
+          "each", "its", "their", "versus");
 
   static CommentedHeader of(String comment, TextDialect dialect) {
     String text =

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
@@ -85,10 +86,12 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
             : Arrays.stream(PUNCTUATION.split(bareNames(comment)))
                 .filter(word -> !word.isEmpty())
                 .toList();
+    // A header that is taken for a remark goes unchecked, so "in" is not evidence enough.
+    List<String> possibleNames = Stream.concat(declared().stream(), Stream.of("in")).toList();
     CommentedHeader bare = new CommentedHeader(words, isList);
     if (words.size() != declared().size()
         || !bare.hasOnlyNames()
-        || (!isList && bare.readsAsSentence(declared()))) {
+        || (!isList && bare.readsAsSentence(possibleNames))) {
       return;
     }
     List<String> found = plain(words);
