@@ -7,7 +7,8 @@
 **Cause.** A snapshot's files name neither their run nor the snapshot before them.
 
 **Fix.** The record keeps up to 64 pairs of dark-matter particles that share a group in its latest snapshot (`Tracers`). An append looks for them in its first and last new snapshots, and is refused unless a quarter of the pairs
-still share a group (`ContinuityCheck`). A run whose own snapshots have failed that test, as made-up data may, is exempt.
+still share a group (`ContinuityCheck`). A run whose own snapshots have failed that test, as made-up data may, is exempt until they pass it.
+We first drew pairs from as few as 32 particles, and a tester had a sound append refused when that one halo dipped under the finder's limit. It now takes 512.
 
 | not chosen | why |
 | --- | --- |

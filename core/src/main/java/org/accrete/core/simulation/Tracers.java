@@ -20,7 +20,7 @@ public record Tracers(@Tag(1) int snapshot, @Tag(2) String ids, @Tag(3) Continui
     /** Pairs have stayed together. */
     @Tag(2)
     HELD,
-    /** They have not, as in made-up data, so they show nothing. */
+    /** They have not, as in made-up data, so they show nothing until they do. */
     @Tag(3)
     BROKEN
   }

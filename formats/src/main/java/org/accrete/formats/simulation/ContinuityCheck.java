@@ -42,7 +42,9 @@ final class ContinuityCheck {
       Tracers loaded, List<SnapshotFiles> later, boolean isVouchedFor) {
     Tracers.Continuity shown = loaded.continuity();
     if (shown == Tracers.Continuity.BROKEN) {
-      return shown;
+      return between(loaded, later.getFirst()) == Tracers.Continuity.HELD
+          ? Tracers.Continuity.HELD
+          : shown;
     }
     for (SnapshotFiles next : Stream.of(later.getFirst(), later.getLast()).distinct().toList()) {
       Tracers.Continuity found = between(loaded, next);

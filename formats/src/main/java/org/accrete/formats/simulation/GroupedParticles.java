@@ -14,7 +14,10 @@ import org.accrete.core.rows.InputError;
 record GroupedParticles(ChunkSet snapshot, Optional<ChunkSet> catalogue) {
   private static final int DARK_MATTER = 1;
   private static final int PAIRS = 64;
-  private static final int FEWEST_PAIRS = 16;
+
+  /** A run's first few haloes are small, and may all dip under the finder's limit again. */
+  private static final int FEWEST_PAIRS = 256;
+
   private static final int ROWS_DRAWN_FROM = 1 << 20;
 
   /** A search of the same run ends far sooner, since the largest groups come first. */

@@ -127,16 +127,16 @@ class SimulationSurveyTest {
   void anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt(Code code)
       throws IOException {
     // With one seed, a snapshot begins with the groups of the one before.
-    new ToySimulation(folder, code, 0, 1).add(1, 9, 9);
-    new ToySimulation(folder, code, 0, 1).add(2, 20, 9);
+    new ToySimulation(folder, code, 0, 1).add(1, 80, 20);
+    new ToySimulation(folder, code, 0, 1).add(2, 90, 20);
     SimulationRecord loaded = read("1-2");
     folder = folder.resolve("later");
-    new ToySimulation(folder, code, 0, 1).add(3, 30, 9);
+    new ToySimulation(folder, code, 0, 1).add(3, 99, 20);
     assertEquals(List.of(1, 2, 3), numbers(append(loaded).orElseThrow()));
-    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(3, 30, 9);
+    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(3, 99, 20);
     assertRefused("another run", () -> append(loaded));
     folder = folder.resolveSibling("earlier");
-    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(0, 9, 9);
+    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(0, 70, 20);
     ExpectedFailure.of(
         "run-with-equal-parameters.md",
         "nothing was thrown",
@@ -187,6 +187,23 @@ class SimulationSurveyTest {
             .map(id -> (id + 16_912) % 32_768 + 1)
             .toArray();
     assertEquals(Optional.of(false), all.get(snapshots / 2 + 1).keepTogether(shifted));
+  }
+
+  @Test
+  void theFirstSmallHaloesMayVanish() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 8, 9);
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9).add(2, 30, 9);
+    assertEquals(List.of(0, 1, 2), numbers(append(read("0-1")).orElseThrow()));
+  }
+
+  @Test
+  void aRunThatOnceLostItsHaloesIsCheckedAgainWhenItKeepsThem() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).withScatteredIds().add(0, 70, 9);
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 80, 9);
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(2, 90, 9);
+    SimulationRecord loaded = append(read("0-1")).orElseThrow();
+    new ToySimulation(folder, Code.AREPO, 0, 1).withScatteredIds().add(3, 99, 9);
+    assertRefused("another run", () -> append(loaded));
   }
 
   /** Reads every row, and returns the record. */
