@@ -6,7 +6,7 @@
 
 **Cause.** The upgrade kept each recipe's baseline, and nothing recorded which release had computed a relation.
 
-**Fix.** A recipe of format 6 loses its baseline, at the upgrade or the restore. If its program has a shape that 0.2.0 could answer wrongly (`EarlierFaults`), its outputs are also stale, and so is whatever was saved from them.
+**Fix.** A recipe of format 6 loses its baseline, at the upgrade or the restore. If its program has a shape that 0.2.0 could answer wrongly (`EarlierFaults`), or is now refused, its outputs are also stale, and so is whatever was saved from them.
 They can be read with a note, and the next refresh computes them again. A tag keeps both the rows and the note.
 
 **What is left.** A recipe holds its library program as that was at the save, so the library's new checks need a new save. So do the faults of parameters, prefixes and encodings, which lay before the stored text.

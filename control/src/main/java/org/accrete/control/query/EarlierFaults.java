@@ -36,15 +36,21 @@ final class EarlierFaults {
   static boolean mayAffect(Program program) {
     EarlierFaults faults = new EarlierFaults(program);
     Set<String> needed = program.neededRelations();
-    return program.strata().stream()
-        .anyMatch(stratum ->
-            stratum.rules().stream()
-                .filter(rule -> needed.contains(rule.head().relation()))
-                .filter(rule -> program.relation(rule.head().relation()).assertion().isEmpty())
-                .anyMatch(rule ->
-                    EQUATED_PI.matcher(rule.text()).find()
-                        || hasConditional(rule.head().terms())
-                        || faults.affect(rule.body(), stratum)));
+    boolean hasSnapshotsInComponent =
+        needed.stream()
+            .filter(name -> name.contains("."))
+            .flatMap(name -> program.relation(name).inputs().stream())
+            .anyMatch(input -> input.snapshotsOf().isPresent());
+    return hasSnapshotsInComponent
+        || program.strata().stream()
+            .anyMatch(stratum ->
+                stratum.rules().stream()
+                    .filter(rule -> needed.contains(rule.head().relation()))
+                    .filter(rule -> program.relation(rule.head().relation()).assertion().isEmpty())
+                    .anyMatch(rule ->
+                        EQUATED_PI.matcher(rule.text()).find()
+                            || hasConditional(rule.head().terms())
+                            || faults.affect(rule.body(), stratum)));
   }
 
   private boolean affect(List<Literal> body, Stratum stratum) {

@@ -86,8 +86,9 @@ public final class RecipeLookups {
       return (EarlierFaults.mayAffect(program) ? recipe.doubted(EarlierFaults.REASON) : recipe)
           .withLookups(all);
     } catch (ProgramError _) {
-      // It can never run again, whatever the data sets come to hold.
-      return recipe.withLookups(List.of());
+      // It can never run again, whatever the data sets come to hold. It may be refused because it
+      // was misread.
+      return recipe.doubted(EarlierFaults.REASON).withLookups(List.of());
     }
   }
 

@@ -42,11 +42,26 @@ class RecipeLookupsTest {
     assertEquals(Set.of(), lookups(".decl p(x: number) .output p p(x) :- e(y).", "box"));
   }
 
+  @Test
+  void whatAnEarlierReleaseMisreadIsDoubted() {
+    String head = ".decl p(x: number) .output p p(x) :- ";
+    String component =
+        " .comp C { .decl e, s(x: number) .input e .input s(snapshots_of=\"e\") } .init c = C";
+    assertEquals(Optional.empty(), completed(head + "e(x).", "box").doubt());
+    for (String body : List.of("e(y).", "c.s(x)." + component)) {
+      assertEquals(Optional.of(EarlierFaults.REASON), completed(head + body, "box").doubt());
+    }
+  }
+
   private static Recipe.Lookup missing(String dataset) {
     return new Recipe.Lookup(dataset, "banned", false, List.of());
   }
 
   private static Set<Recipe.Lookup> lookups(String text, String... names) {
+    return Set.copyOf(completed(text, names).lookups());
+  }
+
+  private static Recipe completed(String text, String... names) {
     List<String> datasets = List.of(names);
     String linked =
         Linker.link(
@@ -63,6 +78,6 @@ class RecipeLookupsTest {
             "", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options, Map.of());
     var stored =
         new Recipe(2, request, List.of(new Recipe.Input("box", "e", 1)), List.of("p"), List.of());
-    return Set.copyOf(RecipeLookups.completed(stored).lookups());
+    return RecipeLookups.completed(stored);
   }
 }
