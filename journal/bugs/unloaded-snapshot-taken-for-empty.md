@@ -17,5 +17,6 @@ A tester of the fix found that Python refused the advised `stellar_scale` and `v
 
 **The whole box.** `accretion-histories` and `merger-rates` took a snapshot of `scale` that the trees leave out for an empty one. That gave medians of 0, and rates over too short a fall in redshift. They now pass over a snapshot
 without haloes, unless the simulation's own `catalogue` shows that it had none. Other data loses the rows of zeros before its first haloes (`aSnapshotThatTheTreesLeaveOutIsNotTakenToBeEmpty`).
+We first read `catalogue` by its name, and a tester found that a user's own table of that name was then refused. It now comes through the simulation's record.
 
 **Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`. In `test_simulation.py`, `test_a_snapshot_that_only_the_trees_have_fails` uses a real record.

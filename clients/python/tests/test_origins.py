@@ -277,3 +277,14 @@ def test_a_refresh_takes_no_dropped_scale_for_empty(cluster: Any, run: Path, nam
     cluster.drop(name, "scale")
     assert cluster.refresh(name)["skipped"] == ["s"]
     assert stored_rows(cluster, name, "s") == numbers([5, 6])
+
+
+def test_the_whole_box_reads_only_a_simulations_own_catalogue(
+    cluster: Any, run: Path, name: str
+) -> None:
+    cluster.load_simulation(name, run, snapshots="0-6")
+    cluster.query("overlap-trees", name, save_as=name + "trees")
+    both = [name, name + "trees"]
+    assert 0 in cluster.query("accretion-histories", both)["accretion_history"]["snapshot"]
+    cluster.load(name, {"catalogue": {"name": ["M31"]}}, replace=True)
+    assert 0 not in cluster.query("accretion-histories", both)["accretion_history"]["snapshot"]

@@ -58,7 +58,9 @@ final class IoDirectiveChecker {
             .collect(Collectors.toSet());
     for (Statement.IoStatement input : inputs) {
       SourceSpan name = input.relation().span();
-      if (!has(input, "dataset") && has(input, "relation")) {
+      if (!has(input, "dataset")
+          && !has(input, IoDirective.SNAPSHOTS_OF)
+          && has(input, "relation")) {
         throw name.error(
             "`relation` needs a `dataset` beside it",
             "name the data set: `.input %s(dataset=\"...\", relation=\"...\")`"

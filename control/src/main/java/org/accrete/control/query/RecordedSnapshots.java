@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.NameLimit;
@@ -22,13 +23,14 @@ import org.accrete.core.simulation.SnapshotList;
 /**
  * Binds each {@code .input r(snapshots_of="member")} to the {@code scale} of the very data set that
  * {@code member} is read from, if that has a record of its simulation. Otherwise it has no rows.
+ * With {@code relation}, it takes another of that simulation's relations.
  *
  * @param binding of these inputs, and of the program's others
  * @param notes the gaps in those snapshots
  */
 record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
   /** The measurements of haloes that a simulation gives for each of its snapshots, or for none. */
-  private static final Set<String> MEASURED = Set.of("catalogue", "stellar", "velocity");
+  private static final Set<String> MEASURED = Set.of("stellar", "velocity");
 
   /** Binds all of a query's inputs, to the data sets as {@code datasets} gives them. */
   static RecordedSnapshots bind(
@@ -53,14 +55,25 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
                   simulationOf(compiled.sourcesOf(particles, usual, datasets), datasets))
               .distinct()
               .toList();
-      if (needed.contains(input.name()) && origins.size() == 1 && origins.getFirst().isPresent()) {
-        DatasetEntry dataset = origins.getFirst().get();
-        DatasetEntry.StoredRelation scale = dataset.find(SimulationLoad.SCALE).orElseThrow();
+      String wanted =
+          input.inputs().stream()
+              .filter(directive -> directive.snapshotsOf().isPresent())
+              .flatMap(directive -> Stream.ofNullable(directive.parameters().get("relation")))
+              .findFirst()
+              .orElse(SimulationLoad.SCALE);
+      boolean isScale = wanted.equals(SimulationLoad.SCALE);
+      Optional<DatasetEntry> origin = origins.size() == 1 ? origins.getFirst() : Optional.empty();
+      Optional<DatasetEntry.StoredRelation> found =
+          origin
+              .flatMap(dataset -> dataset.find(wanted))
+              .filter(rows -> isScale || rows.origin().losesSnapshots());
+      if (needed.contains(input.name()) && found.isPresent()) {
+        DatasetEntry dataset = origin.orElseThrow();
         DatasetManager.checkSchema(
-            dataset.name(), scale.schema(), CompiledQuery.schema(input, input.types()));
-        stored.add(input.name(), scale);
-        read.add(new Recipe.Input(dataset.name(), scale.name(), scale.version()));
-        note(dataset).ifPresent(notes::add);
+            dataset.name(), found.get().schema(), CompiledQuery.schema(input, input.types()));
+        stored.add(input.name(), found.get());
+        read.add(new Recipe.Input(dataset.name(), wanted, found.get().version()));
+        note(dataset).filter(_ -> isScale).ifPresent(notes::add);
       } else if (needed.contains(input.name()) && !origins.isEmpty()) {
         unbound.add(input.name());
       }

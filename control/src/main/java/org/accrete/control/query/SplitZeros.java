@@ -68,8 +68,8 @@ final class SplitZeros {
     return ".error \"%s\" :- %s = 2, (%s), count : { %s > 1, %s } = 0.\n"
         .formatted(
             ("%s has one row for each key but zero, because an earlier release told 0.0 from -0.0."
-                 + " Save it again, or declare its last column with min or max. If its rows are"
-                 + " right, say so by appending an empty file to it")
+                    + " Save it again, or declare its last column with min or max. If its rows are"
+                    + " right, say so by appending an empty file to it")
                 .formatted(input.name()),
             rowsOfKey(input, "k"),
             floatKeys(input.types())
