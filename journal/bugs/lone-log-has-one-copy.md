@@ -13,6 +13,9 @@ Any other log that lacked a merge still lost the relation, as did one that lacke
 After a recovery, nodes delete no unknown file, and report such records. A data set that has lost files is brought forward to its latest record, whole and with its tags (`DatasetSalvage`).
 Adopting only the merged table was weighed and not built: it can hold later appends, which the data set's other relations would then lack.
 
+A tester found two faults in the first version. A refresh continued from an adopted save, and kept rows derived from an append that another data set had lost. Work that the log had left unfinished also waited for the replaced tables for good.
+Adopted saves are now computed afresh, unfinished refreshes begin again, and queries of the former tables fail (`DatasetSalvageTest`).
+
 **Fixes that would not do.** The first mirror mended only files that still existed, as a tester showed by deleting one. Correcting one bit against the checksum mends only that example. Skipping the bad entry leaves a state that no leader made.
 
 **What remains.** A decision is lost if every copy of it is. If the disks refuse a record, the replaced tables are freed all the same, and the record is tried again every ten seconds. A data set that is changed between the recovery and the return of its record's holders is left alone.

@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.data.LoadManager;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.FileReport;
+import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
@@ -21,6 +23,7 @@ import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
@@ -40,6 +43,7 @@ final class DatasetSalvage {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final LoadManager loads;
+  private final QueryManager queries;
   private final Set<Part> found = new HashSet<>();
   private final Deque<Part> unread = new ArrayDeque<>();
   private final Map<String, Long> latestSerials = new HashMap<>();
@@ -51,7 +55,9 @@ final class DatasetSalvage {
       LeaderContext context,
       WorkingState workingState,
       ReplicaTracker replicaTracker,
-      LoadManager loads) {
+      LoadManager loads,
+      QueryManager queries) {
+    this.queries = queries;
     this.context = context;
     this.workingState = workingState;
     this.replicaTracker = replicaTracker;
@@ -151,15 +157,23 @@ final class DatasetSalvage {
         .filter(load ->
             load.phase() != LoadEntry.Phase.COMMITTED && load.request().dataset().equals(dataset))
         .forEach(load -> loads.abort(load.caller(), load.id()));
+    Set<Long> former = tablesOf(dataset).collect(Collectors.toCollection(HashSet::new));
     state.cachedFrom(tablesOf(dataset).toList()).forEach(workingState::remove);
     state.tagsOf(dataset).forEach(workingState::remove);
     boolean keepsLayouts = contents.partitions() == state.view().placement().size();
     for (CatalogueEntry entry : contents.entries()) {
       workingState.put(
-          !keepsLayouts && entry instanceof TableDescription(Table table)
-              ? new TableDescription(table.asLoaded())
-              : entry);
+          switch (entry) {
+            case TableDescription(Table table) when !keepsLayouts ->
+                new TableDescription(table.asLoaded());
+            // It may have read rows that another data set has now lost, so no refresh continues
+            // from it.
+            case RecipeEntry saved -> new RecipeEntry(saved.recipe());
+            default -> entry;
+          });
     }
+    tablesOf(dataset).forEach(former::remove);
+    queries.giveUpTables(dataset, former);
     var _ = workingState.issueVersion();
     workingState.put(state.epoch().nextReportVersion());
     workingState.logAfterCommit(

@@ -113,7 +113,7 @@ public final class Leader {
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
     recorder = new DatasetRecorder(context, workingState);
-    salvage = new DatasetSalvage(context, workingState, replicaTracker, loads);
+    salvage = new DatasetSalvage(context, workingState, replicaTracker, loads, queries);
     reads = new RelationReads(workingState, datasets);
     membership =
         new MembershipManager(

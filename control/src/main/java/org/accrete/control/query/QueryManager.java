@@ -1,9 +1,11 @@
 package org.accrete.control.query;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.context.StoredNames;
@@ -262,6 +264,17 @@ public final class QueryManager implements ClusteringQueries {
                 .map(query -> statusReporter.of(query, false)),
             mostBytes);
     return new LeaderReply.Queries(page.items(), page.nextBytes());
+  }
+
+  /** Ends the work that reads a data set's former tables, which nobody will bring back. */
+  public void giveUpTables(String dataset, Set<Long> tables) {
+    String reason = "data set " + dataset + " changed after the end of the recovered log";
+    refreshes.requeueAll(reason);
+    for (ActiveQuery run : List.copyOf(queryScheduler.all())) {
+      if (!Collections.disjoint(run.submission.storedTables(), tables)) {
+        queryScheduler.stop(run, QueryState.FAILED, reason + "; run the query again");
+      }
+    }
   }
 
   public LeaderReply cancel(Caller caller, long query) {

@@ -179,6 +179,17 @@ public final class RefreshManager {
     }
   }
 
+  /** Has every unfinished refresh read its data sets anew. */
+  void requeueAll(String reason) {
+    unfinished.forEach(id -> requeue(entry(id), reason));
+  }
+
+  private void requeue(RefreshEntry refresh, String reason) {
+    stopQuery(refresh, reason);
+    compiling.remove(refresh.id());
+    workingState.put(RefreshEntry.queued(refresh.id(), refresh.caller(), refresh.dataset()));
+  }
+
   private void advance(long id) {
     while (advance(entry(id))) {
       // Nothing else need happen before the next step can.
@@ -191,8 +202,7 @@ public final class RefreshManager {
     if (work == null) {
       return takeSnapshot(refresh);
     } else if (work.lacksStaleness()) {
-      stopQuery(refresh, "its refresh begins again after an upgrade");
-      workingState.put(RefreshEntry.queued(refresh.id(), refresh.caller(), refresh.dataset()));
+      requeue(refresh, "its refresh begins again after an upgrade");
       return true;
     } else if (work.isRunning()) {
       return followQuery(refresh, work);

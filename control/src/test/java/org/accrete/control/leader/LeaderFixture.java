@@ -115,6 +115,8 @@ final class LeaderFixture implements Consensus {
   /** Whether they are fetching what they lack, or have put that off. */
   boolean coldReplicasFetch;
 
+  List<Part> unknownRecords = List.of();
+
   /** What every node says of its disk. */
   DiskUsage disk = DiskUsage.UNLIMITED;
 
@@ -579,7 +581,7 @@ final class LeaderFixture implements Consensus {
                       .collect(Collectors.toSet())
                   : Set.of(),
               lost,
-              List.of(),
+              unknownRecords,
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
               unusualDisks.getOrDefault(node, disk),
