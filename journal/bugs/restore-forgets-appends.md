@@ -11,9 +11,11 @@ and dropping the relation that had grown removed the evidence too.
 **Fix.** The relation's origin becomes `SAVED_AND_LOADED`, and the data set records its `lastAppend`. A backup has a `RelationHistory` for each relation, with
 its origin and the change for which it is refused, if any.
 
-**Old records.** An earlier backup cannot say whether a saved relation grew. Nor can what 0.2.0 has restored and not refreshed, which is known by a recipe without a request id. Our first fix skipped all such relations,
-which refused valid work. A refresh now runs the recipe on the segments that were there at the restore, which compaction keeps apart (`ReproductionCheck`). If that gives the stored rows, nothing was appended, and the refresh goes on.
-This costs one more run, once, and its answer is kept like any other. A relation that was already stale in the backup, or whose input has been replaced since, usually cannot be reproduced. It is still skipped, with the command that saves it again.
+**Old records.** An earlier backup cannot say whether a saved relation grew, so a refresh skips each of them and prints the command that saves it again. That holds too
+for what 0.2.0 has restored and not refreshed, which is known by a recipe without a request id. The first refresh after a restore runs afresh anyway, so this costs one command and no time.
 In such a backup, a relation whose input was dropped is read with a note, even if it had been refused: refusing them all would lock away results that cannot be computed again.
+
+**A fix that failed.** To spare that command, a refresh first ran the recipe on the restored inputs, and went on if that gave the stored rows. A tester found that this lost a row which the user had appended and the
+program had also derived at the time. Such a backup has the same rows as one with no append, so no check of its rows can be safe. The fix was undone.
 
 **Tests.** `test_origins.py` and `test_histories.py`. On 7143d708, its seed 6 from the folder of format 4 loses the rows at step 12.

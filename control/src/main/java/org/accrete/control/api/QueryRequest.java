@@ -161,23 +161,6 @@ public record QueryRequest(
         excluded);
   }
 
-  /** The same query, whose outputs are only an answer. */
-  public QueryRequest withoutSave() {
-    return new QueryRequest(
-        requestId,
-        programName,
-        program,
-        dataset,
-        facts,
-        Optional.empty(),
-        timeLimitMillis,
-        quotaBytes,
-        false,
-        clusterKeys,
-        invocation,
-        excluded);
-  }
-
   public QueryRequest withoutFacts() {
     return new QueryRequest(
         requestId,

@@ -90,23 +90,16 @@ public final class RefreshResults {
         .flatMap(names -> names);
   }
 
-  /** Refuses a recipe that must not be run again, whatever it would read or a check would find. */
+  /** Refuses a recipe that must not be run again, whatever it would read. */
   public void checkRenewable(DatasetEntry dataset, Recipe recipe) {
-    if (!ReproductionCheck.isNeeded(datasets.named(dataset.name()), recipe.version())) {
-      checkNothingAppended(dataset.name(), recipe.version());
-    }
-    if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
-      throw Refusal.failed("the query that saved it cannot simply be run again");
-    }
-  }
-
-  /** Refuses unless the recipe's outputs are known to have only the rows that it saved. */
-  public void checkNothingAppended(String dataset, long recipe) {
-    for (StoredRelation output : outputsOf(datasets.named(dataset), recipe)) {
+    for (StoredRelation output : outputsOf(datasets.named(dataset.name()), recipe.version())) {
       Optional<String> loss = output.origin().lossOnRenewal(output.name());
       if (loss.isPresent()) {
         throw Refusal.failed(loss.get());
       }
+    }
+    if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
+      throw Refusal.failed("the query that saved it cannot simply be run again");
     }
   }
 
@@ -217,7 +210,7 @@ public final class RefreshResults {
     return answers;
   }
 
-  static QueryOutcome.SavedAnswer answerOf(StoredRelation output, Catalogue state) {
+  private static QueryOutcome.SavedAnswer answerOf(StoredRelation output, Catalogue state) {
     ToLongFunction<ToLongFunction<Statistics>> net =
         measure -> sum(output.tables(), measure, state) - sum(output.removed(), measure, state);
     return new QueryOutcome.SavedAnswer(

@@ -53,7 +53,6 @@ final class SegmentBoundaries {
         .all(RecipeEntry.class)
         .forEach(recipe -> read.addAll(recipe.baseline().inputs().values()));
     state.all(RefreshEntry.class).forEach(refresh -> read.add(spansOf(refresh.tables())));
-    ReproductionCheck.segmentsToRead(state).forEach(tables -> read.add(spansOf(tables)));
     state.all(SealedWork.class).stream()
         .map(work -> state.get(SubmissionEntry.class, work.query()))
         .filter(query -> query.request().saveAs().isPresent())

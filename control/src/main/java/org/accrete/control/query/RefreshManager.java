@@ -17,7 +17,6 @@ import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.RefreshResults;
-import org.accrete.control.data.ReproductionCheck;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
@@ -47,8 +46,7 @@ public final class RefreshManager {
   /** However short the room is, a client has so long to read how its refresh ended. */
   private static final long REPORT_MILLIS = 60_000;
 
-  private record Compilation(
-      RecipeRun run, boolean isCheck, CompletableFuture<CompiledQuery> compiled) {}
+  private record Compilation(RecipeRun run, CompletableFuture<CompiledQuery> compiled) {}
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -124,7 +122,6 @@ public final class RefreshManager {
     List<QueryReport> queries =
         refresh.queries().stream()
             .flatMap(query -> state.find(SubmissionEntry.class, query).stream())
-            .filter(query -> !isCheck(query) || queryScheduler.find(query.query()).isPresent())
             .map(query -> statusReporter.of(query, true))
             .toList();
     boolean hasEnded = refresh.state().ended();
@@ -224,46 +221,12 @@ public final class RefreshManager {
     }
     Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
     QueryState ending = outcome.map(QueryOutcome::state).orElse(QueryState.FAILED);
-    Optional<SubmissionEntry> check =
-        state.find(SubmissionEntry.class, query).filter(RefreshManager::isCheck);
-    if (check.isPresent() && ending != QueryState.CANCELLED) {
-      followCheck(refresh, work, check.get());
-      return true;
-    } else if (outcome.isPresent() && ending == QueryState.FAILED && !work.startsAfresh()) {
+    if (outcome.isPresent() && ending == QueryState.FAILED && !work.startsAfresh()) {
       workingState.put(refresh.with(work.again()));
       return true;
     }
     end(refresh, ending, outcome.map(QueryOutcome::reason).orElse("its query was deleted"));
     return false;
-  }
-
-  private void followCheck(RefreshEntry refresh, RefreshEntry.Work work, SubmissionEntry check) {
-    long recipe = work.waiting().getFirst();
-    ReproductionCheck.settle(
-        workingState,
-        datasets.named(refresh.dataset()),
-        recipe,
-        statusReporter.of(check, true).outputs());
-    try {
-      results.checkNothingAppended(refresh.dataset(), recipe);
-      workingState.put(refresh.with(work.again()));
-    } catch (Refusal refusal) {
-      skip(refresh, work, refusal);
-    }
-  }
-
-  /** Whether it is the query of a {@link ReproductionCheck}. */
-  private static boolean isCheck(SubmissionEntry query) {
-    return query.request().saveAs().isEmpty();
-  }
-
-  private void skip(RefreshEntry refresh, RefreshEntry.Work work, Refusal why) {
-    List<String> outputs = outputsOf(work.snapshot().getFirst(), work.waiting().getFirst());
-    String note = String.join(", ", outputs) + " was not refreshed: " + why.getMessage();
-    workingState.put(
-        refresh
-            .with(work.next(work.snapshot(), work.results()))
-            .withSkipped(outputs, List.of(note)));
   }
 
   private boolean beginNext(RefreshEntry refresh, RefreshEntry.Work work) {
@@ -281,15 +244,21 @@ public final class RefreshManager {
     try {
       results.checkRenewable(work.snapshot().getFirst(), recipe.recipe());
       Compilation next =
-          compiling.computeIfAbsent(refresh.id(), _ -> compile(refresh, work, recipe));
+          compiling.computeIfAbsent(
+              refresh.id(),
+              _ -> compile(refresh.caller(), new RecipeRun(recipe, work.snapshot(), state)));
       if (!next.compiled().isDone()) {
         return false;
       } else if (next.compiled().isCompletedExceptionally()) {
         throw Refusal.of(next.compiled().exceptionNow());
       }
-      submit(refresh, next, outputs);
+      submit(refresh, next.run(), outputs, next.compiled().resultNow());
     } catch (Refusal refusal) {
-      skip(refresh, work, refusal);
+      workingState.put(
+          refresh
+              .with(work.next(work.snapshot(), work.results()))
+              .withSkipped(
+                  outputs, List.of(names + " was not refreshed: " + refusal.getMessage())));
     }
     compiling.remove(refresh.id());
     return true;
@@ -307,36 +276,19 @@ public final class RefreshManager {
     return true;
   }
 
-  private Compilation compile(RefreshEntry refresh, RefreshEntry.Work work, RecipeEntry recipe) {
-    boolean isCheck =
-        ReproductionCheck.isNeeded(datasets.named(refresh.dataset()), recipe.recipe().version());
-    RecipeRun run =
-        isCheck ? checkOf(refresh, recipe) : new RecipeRun(recipe, work.snapshot(), state);
-    String analyst = refresh.caller().analyst();
+  private Compilation compile(Caller caller, RecipeRun run) {
     return new Compilation(
         run,
-        isCheck,
-        context.planningPool().submit(analyst, () -> queryScheduler.compile(run.link())));
+        context.planningPool().submit(caller.analyst(), () -> queryScheduler.compile(run.link())));
   }
 
-  private RecipeRun checkOf(RefreshEntry refresh, RecipeEntry recipe) {
-    DatasetEntry then =
-        ReproductionCheck.asItWas(datasets.named(refresh.dataset()), recipe.recipe(), state);
-    return new RecipeRun(recipe, List.of(then), state);
-  }
-
-  private void submit(RefreshEntry refresh, Compilation next, List<String> outputs) {
-    CompiledQuery compiled = next.compiled().resultNow();
-    // Nothing has kept the tables of a check while it compiled, so they are found again.
-    RecipeRun run =
-        next.isCheck() ? checkOf(refresh, new RecipeEntry(next.run().recipe())) : next.run();
+  private void submit(
+      RefreshEntry refresh, RecipeRun run, List<String> outputs, CompiledQuery compiled) {
     RecipeRun.Bound bound = run.bind(compiled, datasets, state);
     CompiledQuery.Binding binding = bound.inputs().binding();
-    List<String> notes = new ArrayList<>();
-    if (!next.isCheck()) {
-      notes.addAll(
-          results.checkReading(refresh, next.run().recipe(), binding.read(), bound.lookups()));
-    }
+    List<String> notes =
+        new ArrayList<>(
+            results.checkReading(refresh, run.recipe(), binding.read(), bound.lookups()));
     notes.addAll(bound.inputs().notes());
     QueryLimitPolicy.check(refresh.caller(), bound.request(), binding.tables(), state);
     long query = workingState.issueQuery();
@@ -346,21 +298,15 @@ public final class RefreshManager {
         new SubmissionEntry(
             query,
             refresh.caller(),
-            next.isCheck() ? bound.request().withoutSave() : bound.request(),
+            bound.request(),
             workingState.millis(),
             context.wallClock().millis(),
             bound.tables(),
             compiled.outputs().stream()
                 .filter(output -> outputs.contains(output.relation()))
                 .toList(),
-            next.isCheck()
-                ? SaveTarget.NONE
-                : new SaveTarget(
-                    Optional.empty(),
-                    Map.of(),
-                    binding.read(),
-                    true,
-                    Optional.of(bound.baseline())),
+            new SaveTarget(
+                Optional.empty(), Map.of(), binding.read(), true, Optional.of(bound.baseline())),
             notes,
             binding.read(),
             binding.unbound()),

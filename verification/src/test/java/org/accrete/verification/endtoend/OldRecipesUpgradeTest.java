@@ -62,7 +62,7 @@ class OldRecipesUpgradeTest {
     assertRows(client, "box");
   }
 
-  /** Its inputs do not give the rows of missed, so some may have been appended. */
+  /** The backup does not say whether rows were appended, so the user must choose to renew. */
   private static void assertSavedAgain(Shell client) throws Exception {
     client.json("drop copy --relation renamed");
     Shell.Result skipped =
