@@ -1,6 +1,7 @@
 package org.accrete.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -25,6 +26,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -249,7 +251,12 @@ class TextInputTest {
     List<String> rows = text("id,note\n" + row.repeat(34_000), "id", "format=csv").rows();
     assertEquals(Collections.nCopies(34_000, "1"), rows);
     String huge = "1,\"" + "2,x\n".repeat(2_000_000) + "\"\n";
-    text("id,note\n" + huge.repeat(5), "id", "format=csv").fails("very long quoted field");
+    TestInputs valid = text("id,note\n" + huge.repeat(5), "id", "format=csv");
+    valid.fails("very long quoted field");
+    ExpectedFailure.of(
+        "quoted-line-break.md",
+        "very long quoted field",
+        () -> assertEquals(5, assertDoesNotThrow(valid::rows).size()));
   }
 
   @Test
