@@ -9,6 +9,6 @@ text as a row.
 follows a right one, so it cannot be missed.
 
 That refused valid files. `RecordBoundary` now follows both readings of the line at a split's start, inside quotes and outside, until they meet or one breaks the rules of quoting. The check above stays, so a wrong choice
-can only fail the load. That takes a field of over about 100 KB. Counting the quotes from the file's start would be exact, but every node would read the whole file.
+can only fail the load. That takes a field of over about 100 KB or, as a tester found, fields that all begin and end with a line break, under which both readings are sound. Both are still refused. Counting the quotes from the file's start would be exact, but every node would read the whole file.
 
 **Tests.** `aQuotedLineBreakNeverMakesARow` and `aLargeFileMayHaveAnyQuotedLineBreaks` in `TextInputTest`.
