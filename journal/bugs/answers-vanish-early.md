@@ -19,7 +19,7 @@ A node that has cached where an answer lay asks again when that file has gone. A
 A tester also found that the status did not name the answers of a lost archive, which it now does.
 
 **Cost.** Archived queries are not listed. They take disk for a week, and the first request for one reads its whole file. An analyst with very many costly or uncollected answers must drop some.
-By the sizes of the entries, so must one with three million small answers on nodes of 1200M, or with some ten thousand that were not small, whose tables stay in the catalogue. A small node that is lost for good limits the records until it is drained.
+By the sizes of the entries, so must one with three million small answers on nodes of 1200M, or with some ten thousand outputs of queries that were not small, whose tables stay in the catalogue. A small node that is lost for good limits the records until it is drained.
 
 **Tests.** `CatalogueGcTest.noAnswerIsArchivedUntilAMinuteAfterItsOwnerHasHeardOfIt`, and in `StateSizeTest`, `unseenOrCostlyAnswersAreKeptAndFurtherQueriesAreRefused` and `theBudgetDoesNotGrowWhileTheSmallestMemberIsAway`.
 `CatalogueGcTest.cheapAnswersThatWereSeenAreKeptForAWeekToo` was the expected failure. `ArchiveTest` reads 1,300 answers back under a new leader.

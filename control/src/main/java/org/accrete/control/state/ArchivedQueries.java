@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.table.AnswerFile;
+import org.accrete.core.wire.Footprint;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -34,6 +35,9 @@ public record ArchivedQueries(
     @Tag(7) List<StagedAnswer> staged)
     implements CatalogueEntry {
   private static final int MOST_NAMED = 100;
+
+  /** Every node tracks a table and its files, which takes far more than the table's entries. */
+  private static final long EXTRA_BYTES_PER_TABLE = 2 << 10;
 
   /** One table of a query's answer. */
   public record StagedAnswer(@Tag(1) long query, @Tag(2) long table) {}
@@ -94,6 +98,11 @@ public record ArchivedQueries(
 
   private long queryOf(long element) {
     return first + (int) element;
+  }
+
+  @Override
+  public long heapBytes() {
+    return Footprint.of(this) + EXTRA_BYTES_PER_TABLE * staged.size();
   }
 
   @Override
