@@ -20,4 +20,5 @@ Adding a query's fault-free time to the deadline would be sound, but it has twic
 **Test.** `SlowSeedsTest`. All four seeds pass at `9c862af9`, after the data path was rebuilt. We did not trace why, or search for new ones.
 
 **Seed 408 is the same, and no hang.** At `697a3d57` its program takes a mean over a join of 3.3 million tuples, on nodes that handle under 2,000 rows a second. Its counts rise steadily, at the same pace
-with its faults and without them. With no fault and ten times the deadline, it is exact after 1,248 s. It has no test, since it takes minutes and shows no defect of the system.
+with its faults and without them. With no fault and ten times the deadline, it is exact after 1,248 s. The mean stands in a recursive rule whose recursive atom never matches. The reference evaluator therefore skips it, while the plan computes it for every group before the recursion begins.
+A fix needs aggregates that are computed on demand, and was not built. `SlowSeedsTest.soDoesOneWhoseAggregateIsNeverRead` is expected to fail.

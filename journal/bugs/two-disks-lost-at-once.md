@@ -9,6 +9,9 @@ since the stage began, and no message is logged. So each of those firings must b
 
 Input now has [a third copy](../decisions/three-copies.md), so the query goes on and ends exactly. Checkpoints still have two, since a third would slow every long stage.
 
+We tried sending every checkpoint to the cold replica too. `BOTH_EMPTIED_LATE` still failed on both seeds that we ran, and we did not trace why. A likely cause is that neither the choice of a new owner nor the search for checkpoints
+knows of that third copy. The change was not kept.
+
 | after both holders are lost | what is kept |
 | --- | --- |
 | either returns with its disk | [its checkpoint](both-holders-restarted.md), and all tables |

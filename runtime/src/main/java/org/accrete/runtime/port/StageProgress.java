@@ -15,8 +15,7 @@ import org.accrete.core.usage.ResourceUsage;
  * @param pipelines in the order of the plan
  * @param rowsByStore facts that each store holds
  * @param hubs the keys with most work that are not sliced, the heaviest first
- * @param copyingPercent the time that the average busy worker is losing to checkpoints for new
- *     backups
+ * @param copyingPercent the most time that a busy worker is losing to checkpoints for new backups
  * @param generationNanos how long a generation takes at present, or 0 unless it is running
  */
 public record StageProgress(

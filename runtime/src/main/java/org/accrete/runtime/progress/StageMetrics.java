@@ -87,7 +87,7 @@ final class StageMetrics {
             total.hops(),
             total.resources()),
         total.hubs(),
-        workload.copyingPercent() / Math.max(1, workload.busyWorkers()),
+        workload.copyingPercent(),
         generationNanos);
   }
 

@@ -110,8 +110,7 @@ public record WaveReport(
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
    * @param circulatingRows roughly how many are in transit, or due to fire in stores
    * @param holdsBatches some worker has batches that it cannot deal with yet
-   * @param copyingPercent the time that busy workers are losing to checkpoints for new backups,
-   *     summed
+   * @param copyingPercent the most time that a busy worker is losing to checkpoints for new backups
    * @param hasSpilled some store has flushed facts. After a loss they would fire again for all
    *     partitions
    */
@@ -126,7 +125,6 @@ public record WaveReport(
       List<Long> rowsByStore,
       FrontierStats frontier,
       boolean holdsBatches,
-      int busyWorkers,
       int copyingPercent,
       boolean hasSpilled) {
     Workload plus(Workload other) {
@@ -141,8 +139,7 @@ public record WaveReport(
           add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier),
           holdsBatches || other.holdsBatches,
-          busyWorkers + other.busyWorkers,
-          copyingPercent + other.copyingPercent,
+          Math.max(copyingPercent, other.copyingPercent),
           hasSpilled || other.hasSpilled);
     }
   }
@@ -244,7 +241,6 @@ public record WaveReport(
             List.of(),
             FrontierStats.NONE,
             false,
-            0,
             0,
             false);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);

@@ -98,7 +98,6 @@ final class WaveReporter {
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
             status.holdsBatches(),
-            status.pending() > 0 ? 1 : 0,
             status.pending() > 0 ? counters.copying.percent() : 0,
             partitions.stream()
                 .flatMap(owned -> owned.partition.spillingStores().stream())

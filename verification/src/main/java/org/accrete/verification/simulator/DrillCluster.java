@@ -212,7 +212,8 @@ public final class DrillCluster {
             () -> cluster.shape.partitions() > 0 ? cluster.shape.partitions() : 100);
     // Clustering is a stage of slow rows too, and the blocks may all lie in one partition.
     long rows = input.values().stream().mapToLong(List::size).sum();
-    dataset.ifPresent(_ -> await(load.apply(loader, input), PATIENCE + rows * SECOND / 100));
+    dataset.ifPresent(
+        _ -> await(load.apply(loader, input), Math.max(PATIENCE, rows * SECOND / 100)));
     return submit(name, new Submission(example, dataset));
   }
 

@@ -107,9 +107,6 @@ final class StageKindDrills {
         DrillPrograms.EDGES + rules, Map.of("edge", DrillPrograms.tree(random, 1_200, 400)), tries);
   }
 
-  /**
-   * How many floods a graph needs depends on the schedule, so the stages cannot just be counted.
-   */
   private static long repeats(QueryReport query) {
     return query.stages().size()
         - query.stages().stream()
@@ -141,6 +138,7 @@ final class StageKindDrills {
 
     QueryReport ended = cluster.finish(query);
     double cost = waited - undisturbed.seconds();
+    cluster.assertAtMost("stages added", ended.stages().size() - stages.size(), 0);
     cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
     // The earlier stages ended before the crash, so it has no part in how long they took.
