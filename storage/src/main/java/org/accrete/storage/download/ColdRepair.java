@@ -134,9 +134,15 @@ final class ColdRepair {
     }
   }
 
-  /** The tables of which it lacks parts, and has not put off fetching them. */
+  /**
+   * The tables of which it lacks parts, and has not put off fetching them. A disk with room to
+   * spare may still refuse a large part, which is then tried again but not waited for.
+   */
   Set<Long> fetching() {
-    return fetching;
+    Set<Long> refused = fetching.isEmpty() ? Set.of() : fetcher.refusedTables();
+    return fetching.stream()
+        .filter(table -> !refused.contains(table))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   Map<Integer, Integer> missingByPartition() {

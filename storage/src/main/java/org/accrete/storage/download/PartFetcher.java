@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.TemporaryRuns;
@@ -128,6 +129,14 @@ public final class PartFetcher {
     FetchRequest request = requests.get(part);
     return request != null
         && (request.failure != null || (request.download != null && request.download.isStuck()));
+  }
+
+  /** The tables of which some wanted part could not be written here, as for lack of room. */
+  Set<Long> refusedTables() {
+    return requests.values().stream()
+        .filter(request -> request.failure != null)
+        .map(request -> request.part.table())
+        .collect(Collectors.toSet());
   }
 
   /** Frees the part's draft for another writer. */
