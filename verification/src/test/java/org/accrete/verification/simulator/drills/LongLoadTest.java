@@ -3,6 +3,7 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -11,25 +12,41 @@ import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.ScenarioBatch;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A load whose clustering takes minutes. */
 class LongLoadTest {
   @ParameterizedTest
+  @Execution(ExecutionMode.CONCURRENT)
   @CsvSource({"KILL, 30", "KILL, 90", "EMPTY_DISK, 60", "PAUSE, 60", "BLACKOUT, 60"})
   void itsFirstFaultCostsAtMostAMinute(FaultType fault, int percentDone) {
     ScenarioBatch.silenceNodes();
-    new Drill("LONG_LOAD", DrillSettings.slow(6), cluster -> play(cluster, fault, percentDone))
+    long lostNanos =
+        timeOfALoad(Optional.of(fault), percentDone) - timeOfALoad(Optional.empty(), percentDone);
+    assertTrue(lostNanos != 0, "the fault never came");
+    assertTrue(lostNanos <= 60 * SECOND, "the fault cost " + lostNanos / 1e9 + " seconds");
+  }
+
+  /** A load's time depends on where its blocks fall, so its twin is played from the same seed. */
+  private static long timeOfALoad(Optional<FaultType> fault, int percentDone) {
+    AtomicLong nanos = new AtomicLong();
+    new Drill(
+            "LONG_LOAD",
+            DrillSettings.slow(6),
+            cluster -> nanos.set(play(cluster, fault, percentDone)))
         .seeded(percentDone)
         .run()
         .failure()
         .ifPresent(failure -> {
           throw new AssertionError(failure);
         });
+    return nanos.get();
   }
 
-  private static void play(DrillCluster cluster, FaultType fault, int percentDone) {
+  private static long play(DrillCluster cluster, Optional<FaultType> fault, int percentDone) {
     Example job =
         DrillPrograms.over(
             DrillPrograms.tree(cluster.random(), 120_000, 20),
@@ -48,7 +65,8 @@ class LongLoadTest {
           if (frame.traffic() == Traffic.FACTS
               && factBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
             faultAtBytes.set(Long.MAX_VALUE);
-            cluster.timeline().after(0, () -> cluster.inject(fault, victim, 20 * SECOND));
+            fault.ifPresent(type ->
+                cluster.timeline().after(0, () -> cluster.inject(type, victim, 20 * SECOND)));
           }
         });
     long startNanos = cluster.timeline().now();
@@ -64,9 +82,9 @@ class LongLoadTest {
     faultAtBytes.set(factBytes.get() + bytesOfALoad * percentDone / 100);
     startNanos = cluster.timeline().now();
     long disturbed = cluster.submitClustered(job, "from");
-    long lostNanos = cluster.timeline().now() - startNanos - undisturbedNanos;
-    cluster.assertAtMost("seconds that the fault cost", (double) lostNanos / SECOND, 60);
+    long nanos = cluster.timeline().now() - startNanos;
     assertTrue(checkpointFrames.get() > 0);
     cluster.finish(disturbed);
+    return nanos;
   }
 }
