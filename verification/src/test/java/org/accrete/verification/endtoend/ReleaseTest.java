@@ -79,7 +79,7 @@ class ReleaseTest {
    * Each folder was written by {@code verification/stored-formats/make}, and must not be remade.
    */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6, 7})
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8})
   void aNodesFolderAndABackupInTheReleasedFormatStillOpen(int format) throws Exception {
     shell
         .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
