@@ -149,6 +149,7 @@ started from. They are not in this repository, and figures from them are marked 
 ## Bugs
 
 [What the fixes cost](runs/cost-of-the-fixes.md) the main job is measured for all of them together.
+The fixes of 0.2.0 have further records: [their testers](runs/testers-of-5ef20a8a.md); [the promises that 0.2.0 weakened](decisions/weakened-promises.md); [six unexplained events, hunted again](runs/hunt-of-unexplained-events.md); [a record of clients under 167 faults](runs/record-of-5ef20a8a.md); [putting the weakened fault tests back](runs/strict-fault-tests.md); [what one crash costs each kind of long stage](runs/cost-of-one-crash.md).
 
 One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it. A bug that is open or partly fixed has a test that is
 expected to fail, unless its row says otherwise. [Other findings](#findings-with-no-entry-of-their-own) follow.
@@ -156,6 +157,27 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [an answer waited for good for a third copy that had no room](bugs/answer-waits-for-a-refused-copy.md) | fixed |
+| [archived answers filled a share, and nothing showed their ids](bugs/archived-answers-fill-the-share.md) | partly fixed; what remains has no test |
+| [a true relation with no columns was empty in Arrow](bugs/arrow-loses-an-empty-row.md) | fixed |
+| [a cluster that was never idle never repartitioned](bugs/busy-cluster-never-repartitions.md) | partly fixed; what remains has no test |
+| [a node grew past `--memory`](bugs/compiled-code-outgrows-the-node.md) | partly fixed |
+| [`lost_seconds` understated what copying for new backups costs](bugs/copying-is-misreported.md) | partly fixed; what remains has no test |
+| [a count passed for a row of `-D -`](bugs/count-among-printed-rows.md) | fixed |
+| [a deposed leader said that the coordinators were on old folders](bugs/deposed-leader-blames-the-folders.md) | fixed |
+| [eight faults of backups and restores](bugs/faults-of-backups.md) | fixed |
+| [a small query could build an index that was planned for the former partitions](bugs/index-planned-for-former-partitions.md) | fixed |
+| [a load called a block lost that a hung disk still held](bugs/load-gives-up-on-a-hung-disk.md) | fixed |
+| [the test of a long load compared two unlike loads](bugs/long-load-has-no-twin.md) | fixed |
+| [shortest paths round a negative cycle run until their time limit](bugs/negative-cycle.md) | open |
+| [a disk that failed in one operation went unnoticed](bugs/one-disk-operation-fails.md) | fixed |
+| [a node that kept pausing was let in again and again](bugs/pausing-node-is-readmitted.md) | fixed |
+| [Python dropped a frame's named index](bugs/python-drops-a-named-index.md) | fixed |
+| [the answer of a refresh ignored its order](bugs/refresh-answer-unsorted.md) | fixed |
+| [a refresh took a dropped `scale` for empty](bugs/refresh-without-scale.md) | fixed |
+| [in another language, a node did not know a refused connection](bugs/refusal-in-another-language.md) | fixed |
+| [`snapshots_of` gave a tag its data set's snapshots](bugs/snapshots-of-another-version.md) | fixed |
+| [a query's totals left out its answer's third copy](bugs/third-copy-left-out-of-usage.md) | fixed |
 | [a backup with many tags could not be restored](bugs/backup-of-many-tags-is-refused.md) | fixed |
 | [busy nodes kept a sick one from being tested](bugs/busy-nodes-hide-a-sick-one.md) | fixed |
 | [a restored copy was refreshed from its original](bugs/comment-hides-a-data-sets-name.md) | fixed |
@@ -163,7 +185,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [components over refreshed links could not be planned](bugs/components-of-refreshed-links.md) | fixed |
 | [five small faults of the console](bugs/console-drafts-and-frozen-nodes.md) | fixed |
 | [some entries of the catalogue were charged twice, and others to nobody](bugs/entries-charged-twice-or-never.md) | fixed |
-| [a hash table grew in one step](bugs/hash-tables-grow-in-one-step.md) | fixed |
+| [a hash table grew in one step](bugs/hash-tables-grow-in-one-step.md) | partly fixed |
 | [`job --dir` took over a project's folder](bugs/job-takes-a-projects-folder.md) | fixed |
 | [on a small node, a query with a large program never gave its status](bugs/large-program-never-gets-its-status.md) | fixed |
 | [the budget for a crash had no slack](bugs/no-slack-in-the-minute.md) | fixed |
@@ -171,34 +193,33 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a pragma could turn the checks for errors off](bugs/pragma-disables-error-checks.md) | fixed |
 | [a pre-empted job failed, and was not queued again](bugs/preempted-job-is-not-requeued.md) | fixed |
 | [a repeated submission of a dropped query got a 503 for good](bugs/repeat-gets-503-for-good.md) | fixed |
-| [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | partly fixed |
+| [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | partly fixed; what remains has no test |
 | [`job --requeue` was accepted where Slurm would not requeue](bugs/requeue-fails-late.md) | fixed |
-| [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | fixed |
+| [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | partly fixed; what remains has no test |
 | [a sick node that could not be spared called itself ready](bugs/sick-node-called-ready.md) | fixed |
 | [a link that was slow between two nodes held every query back](bugs/slow-link-of-two.md) | fixed |
 | [a user's defaults for `srun` reached the nodes](bugs/srun-defaults-reach-the-nodes.md) | fixed |
 | [a cut-off node gave metrics to a revoked token, and the operator's could not be revoked](bugs/tokens-that-outlive-a-revocation.md) | fixed |
-| [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | partly fixed |
-| [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | partly fixed |
-| [what one crash costs each kind of long stage](runs/cost-of-one-crash.md) | a record |
+| [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | partly fixed; what remains has no test |
+| [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | partly fixed; what remains has no test |
 | [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
-| [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | open |
+| [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
 | [eight means of a wide table failed for want of heap](bugs/many-means-fill-the-heap.md) | fixed |
 | [a node that was recovered at a new address exited](bugs/recover-at-a-new-address.md) | fixed |
-| [a refresh needs what its program never read](bugs/refresh-needs-what-it-never-read.md) | open; no test |
+| [a refresh needs what its program never read](bugs/refresh-needs-what-it-never-read.md) | fixed |
 | [a table was dropped during an error check, and derived again](bugs/table-dropped-before-its-check.md) | fixed |
 | [one large key in a slice cost a crash over a minute, or ended a node](bugs/unbounded-slices.md) | fixed |
-| [`why` can contradict an answer of an earlier release](bugs/why-replays-an-old-query.md) | open; no test |
+| [`why` can contradict an answer of an earlier release](bugs/why-replays-an-old-query.md) | fixed |
 | [`why` failed on a query of two data sets](bugs/why-with-two-data-sets.md) | fixed |
-| [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | partly fixed; what remains has no test |
-| [the status calls intact answers lost](bugs/intact-answers-called-lost.md) | open |
-| [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | open |
+| [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | fixed |
+| [the status calls intact answers lost](bugs/intact-answers-called-lost.md) | fixed |
+| [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | partly fixed; what remains has no test |
 | [a preview showed stale rows as if they were current](bugs/preview-hides-staleness.md) | fixed |
 | [a snapshot's age ignored GADGET-4's `Hubble`](bugs/age-ignores-hubble.md) | fixed |
-| [answers vanished within their week](bugs/answers-vanish-early.md) | partly fixed |
+| [answers vanished within their week](bugs/answers-vanish-early.md) | fixed |
 | [two races refused a sound backup for good](bugs/backup-refused-in-a-race.md) | fixed |
-| [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | open |
+| [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | partly fixed; what remains has no test |
 | [a coordinator answered for its former name](bugs/coordinator-answers-for-another-name.md) | fixed |
 | [a damaged coordinator elected itself](bugs/damaged-coordinator-leads-alone.md) | fixed |
 | [a restore accepted a damaged manifest](bugs/damaged-manifest.md) | fixed |
@@ -239,12 +260,12 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [what a crash repeated was counted against the query](bugs/repeats-count-against-a-query.md) | fixed |
 | [a restore forgot appends, and a refresh then deleted their rows](bugs/restore-forgets-appends.md) | fixed |
 | [the backup of a tag carried changes that came after the tag](bugs/restored-tag-is-stale.md) | fixed |
-| [an append can take another run with equal parameters](bugs/run-with-equal-parameters.md) | open |
+| [an append can take another run with equal parameters](bugs/run-with-equal-parameters.md) | partly fixed |
 | [a mistaken `recover` could not be put right](bugs/second-recover-takes-the-first.md) | fixed |
 | [after an upgrade, an append deleted a relation's earlier rows](bugs/shared-first-table.md) | fixed |
 | [the shell skipped checks](bugs/shell-skips-checks.md) | fixed |
 | [a sick node deleted the third copy](bugs/sick-node-deletes-its-copies.md) | fixed |
-| [dropping a snapshot deleted rows of the user's own relations](bugs/snapshot-drop-deletes-own-rows.md) | partly fixed; what remains has no test |
+| [dropping a snapshot deleted rows of the user's own relations](bugs/snapshot-drop-deletes-own-rows.md) | fixed |
 | [two histories of one cluster could both serve clients](bugs/two-histories.md) | partly fixed |
 | [a folder that could not be listed stalled the cluster](bugs/unlistable-folder.md) | fixed |
 | [the library took a snapshot that was not loaded for an empty one](bugs/unloaded-snapshot-taken-for-empty.md) | fixed |
@@ -295,7 +316,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a row of missing values vanished](bugs/row-of-missing-values-vanishes.md) | fixed |
 | [the shell showed another data set's rows](bugs/shell-shows-other-rows.md) | fixed |
 | [integers in text were rounded into a float](bugs/text-integers-rounded.md) | fixed |
-| [some mistakes in text leave no trace](bugs/text-that-looks-sound.md) | open |
+| [some mistakes in text leave no trace](bugs/text-that-looks-sound.md) | partly fixed |
 | [Parquet times of different units loaded as unlike numbers](bugs/times-in-two-units.md) | fixed |
 | [`**` matched one level of folders](bugs/two-stars-match-one-level.md) | fixed |
 | [a mask that did not fit was ignored](bugs/unfit-mask-ignored.md) | fixed |
@@ -387,7 +408,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a stranger ended nodes with pipelined headers](bugs/stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bugs/one-analyst-takes-every-load-slot.md) | fixed |
 | [one analyst's long polls filled the leader](bugs/long-polls-fill-the-leader.md) | fixed |
-| [on starved processors, a request waits behind another's burst of connections](bugs/burst-of-connections.md) | partly fixed |
+| [on starved processors, a request waits behind another's burst of connections](bugs/burst-of-connections.md) | partly fixed; what remains has no test |
 | [one analyst's receipts shut everybody out](bugs/receipts-shut-everyone-out.md) | fixed |
 | [a revoked token worked at a node that had been away](bugs/revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bugs/failed-load-forgets-why.md) | fixed |
@@ -420,7 +441,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one ordinary load slowed every query](bugs/uncountable-relation.md) | fixed |
 | [an endless large query held up other analysts' large queries](bugs/endless-large-query.md) | fixed |
 | [the leader's planner had no bound on its heap](bugs/planner-heap.md) | fixed |
-| [a small query failed because another's plan filled the heap](bugs/plan-fails-beside-a-greedy-one.md) | fixed by [a second fix](bugs/honest-plan-fails.md), but for one case that Java cannot tell from a greedy plan |
+| [a small query failed because another's plan filled the heap](bugs/plan-fails-beside-a-greedy-one.md) | fixed by [a second fix](bugs/honest-plan-fails.md) |
 | [a greedy plan in a nearly full heap started again for ever](bugs/greedy-plan-never-blamed.md) | fixed |
 | [small queries of a relation with 900 appends failed for want of heap](bugs/many-appends-fill-the-heap.md) | fixed |
 | [a node with little memory joined, and answers were deleted](bugs/small-node-deletes-answers.md) | fixed |
@@ -499,7 +520,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [small queries reported over a minute lost after every node had been killed](bugs/invented-outage.md) | fixed |
 | [`lost_seconds` left out an outage if a wall clock was far off](bugs/outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
 | [with racks, a drain can wait for a long stage to end](bugs/drain-waits-for-a-long-stage.md) | fixed |
-| [a node that is back can own nothing for over 100 seconds](bugs/partitions-return-late.md) | partly fixed |
+| [a node that is back can own nothing for over 100 seconds](bugs/partitions-return-late.md) | partly fixed; what remains has no test |
 | [the loss of a node sent a query back to the queue](bugs/lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bugs/new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bugs/owners-changed-within-an-epoch.md) | fixed |
@@ -514,7 +535,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a sealed table was dropped while its holders restarted](bugs/sealed-table-not-awaited.md) | fixed |
 | [two disks that are lost at once cost the whole stage](bugs/two-disks-lost-at-once.md) | impossible with two copies |
 | [two restarts at once among three queries could cost just over a minute](bugs/both-holders-among-queries.md) | fixed |
-| [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | partly fixed |
+| [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | partly fixed; what remains has no test |
 | [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | fixed |
 | [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | fixed in the simulator; not measured again on machines |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
@@ -625,7 +646,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`match` took all bytes that are not UTF-8 for the same](bugs/match-confuses-bytes.md) | fixed |
 | [`cluster drain` called a node drained that was not](bugs/waived-node-called-drained.md) | fixed |
 | [A drained node that kept running prevented repartitioning](bugs/drained-node-blocks-repartitioning.md) | fixed |
-| [A token expires by the clock of the node that is asked](bugs/token-expires-by-one-clock.md) | open |
+| [A token expires by the clock of the node that is asked](bugs/token-expires-by-one-clock.md) | fixed |
 | [Suspended queries went ahead of other analysts' queued ones](bugs/suspended-queries-jump-the-queue.md) | fixed |
 | [A query's time in the queue was charged to a crash](bugs/queue-charged-to-a-crash.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bugs/old-node-refused-silently.md) | fixed |
@@ -641,14 +662,12 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Lost data** | |
 | [damage to every copy of a block, beyond what their parity mends, loses it](bugs/unread-rot.md) | by design |
 | [a third loss, before the first is repaired, can cost data](runs/scale-runs.md) | by design |
-| [an analyst who keeps very many results loses some early](bugs/others-queries-delete-answers.md) | by design |
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](decisions/reference-evaluator.md), and [Soufflé was never run](decisions/front-end.md) | a blind spot; [aggregates](bugs/witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](decisions/reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
 | the blocks of [a load of 900 snapshots](bugs/many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
 | **Security** | |
-| analysts can read each other's data, and [the operator's token changes only with the credentials](bugs/revoked-token-at-a-stale-node.md) | by design |
-| [a node that is cut off gives its own metrics to a revoked token](bugs/revoked-token-on-exempt-routes.md) | not a bug: 0.1.0 documented it |
+| analysts can read each other's data | by design |
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/reference/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](decisions/deep-graph.md#still-open) | only slow, by a factor of 40 |
