@@ -144,6 +144,19 @@ class SimulationSurveyTest {
   }
 
   @Test
+  void soIsAnotherRunWithFewParticles() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9);
+    SimulationRecord loaded = read("0-1");
+    Files.delete(folder.resolve("snap_000.hdf5"));
+    Files.delete(folder.resolve("snap_001.hdf5"));
+    new ToySimulation(folder, Code.AREPO, 0, 2).add(2, 9, 9);
+    ExpectedFailure.of(
+        "run-with-equal-parameters.md",
+        "nothing was thrown",
+        () -> assertRefused("another run", () -> append(loaded)));
+  }
+
+  @Test
   void thePositionsOfEveryGroupAreChecked() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).add(0, 400, 9);
     read("0");

@@ -41,7 +41,7 @@ final class LargeCluster {
         new LoadRequest("r", "d", List.of(RelationSchema.ofNumbers("e", "x")), false);
     long id = ask(service -> service.beginLoad(Caller.OPERATOR, load));
     ask(service -> service.commitLoad(Caller.OPERATOR, id, 0));
-    return until(status -> status.underReplicated() == 0);
+    return until(status -> status.copies().incomplete() == 0);
   }
 
   /** Starts every node at once, and returns when all are up. */

@@ -171,7 +171,7 @@ class MembershipTest {
                 : 0);
     large.until(status -> status.epoch() > formed.epoch());
     long took = timeline.now() - injectedAt;
-    large.until(status -> status.underReplicated() == 0);
+    large.until(status -> status.copies().incomplete() == 0);
     System.out.printf(
         "%d nodes, %s: evicted after %d ms; the leader sent %d KB%n",
         NODES, fault, took / MILLISECOND, leaderBytes[0] / 1000);
