@@ -12,7 +12,7 @@ The victim is killed, and started again after five seconds. It is the leader in 
 - **The code was slowed,** to keep the data small. All nodes ran with `-XX:TieredStopAtLevel=1`. The flood's stores were interpreted, and so were the tables and the whole runtime in the load, the index build and the ordering.
 - **The machine was busy, and each figure is of one run.** Five runs with a crash were quicker than without, by up to 49 seconds, so no smaller difference is certain.
 
-The slices and the first refresh ran on `0fb16aba`, and the rest with [the fix to seals](../bugs/crash-repeats-a-seal.md).
+The slices and the first refresh ran on `b8bc82e3`, and the rest with [the fix to seals](../bugs/crash-repeats-a-seal.md).
 
 ## Results
 

@@ -1,6 +1,6 @@
 # Six unexplained events, hunted again
 
-**None of them showed, so none has a cause.** Each hunt ran for four minutes on three real nodes of `64ea45df`. They shared two cores with builds and tests, since most of the events were first seen on busy machines.
+**None of them showed, so none has a cause.** Each hunt ran for four minutes on three real nodes of `500df171`. They shared two cores with builds and tests, since most of the events were first seen on busy machines.
 No node exited by itself, and no log has an exception or "a message was lost".
 
 | the event | what was done | result |

@@ -21,9 +21,9 @@ An independent review of `7143d708` listed the fault tests that had been eased s
 
 | build | drills | seeds | failed |
 | --- | --- | --- | --- |
-| `654a7012` | all | 5 to 8 | The three expected failures, the components drill once, and the two below. |
-| work that led to `c85e249f` | `REPEATED_PAUSES` | 1 to 100 | Seed 23, [which was then fixed](../bugs/pausing-node-is-readmitted.md). The others were not rerun. |
-| `c85e249f` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS` | 1 to 48 | None. |
+| `62a64154` | all | 5 to 8 | The three expected failures, the components drill once, and the two below. |
+| work that led to `efa06d4b` | `REPEATED_PAUSES` | 1 to 100 | Seed 23, [which was then fixed](../bugs/pausing-node-is-readmitted.md). The others were not rerun. |
+| `efa06d4b` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS` | 1 to 48 | None. |
 
 `FAULTS_AS_CELLS_ARE_BROADCAST` failed on seeds 7 and 8. In seed 7 its script waited a minute beside a finished query, which it no longer does.
 `CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS` reported over 190 s lost on seed 8, after two crashes and rolled-back checkpoints that explain 130. That was not traced.
