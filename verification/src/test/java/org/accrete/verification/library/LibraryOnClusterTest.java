@@ -1,14 +1,11 @@
 package org.accrete.verification.library;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.accrete.cli.Accrete;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
@@ -46,14 +42,17 @@ final class LibraryOnClusterTest extends LibraryAnswers {
 
   @TempDir private static Path scratch;
 
+  private static ClusterCommands commands;
+
   @BeforeAll
-  static void start() {
+  static void start() throws IOException {
+    commands = new ClusterCommands(cluster);
     accrete("cluster", "start", "--dir=" + cluster, "--nodes=3", "--threads=2", "--memory=1G");
   }
 
   @AfterAll
-  static void stop() {
-    accrete("cluster", "stop", "--cluster=" + cluster);
+  static void stop() throws IOException {
+    commands.stopCluster();
   }
 
   /** Too much for the reference evaluator: every halo's tree, not only the roots'. */
@@ -74,7 +73,7 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     for (String name : names.split(" ", -1)) {
       Program program = Compiler.compile(name, Library.text(name));
       Path folder = write(program, RelationRows.parse(program, worked(input + ".given") + facts));
-      String said = run(1, "query", name, "-F=" + folder, "--cluster=" + cluster);
+      String said = commands.run(1, "query", name, "-F=" + folder, "--cluster=" + cluster);
       assertTrue(said.contains(phrase), () -> name + ": " + said);
     }
   }
@@ -91,7 +90,8 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     accrete("query", name, "--dataset=" + name, "--save-as=saved-" + name, at);
     accrete("load", name, "--schema=" + name, "-F=" + write(program, second), "--append", at);
     JsonNode done =
-        new ObjectMapper().readTree(run(0, "refresh", "saved-" + name, "--json", "-q", at));
+        new ObjectMapper()
+            .readTree(commands.run(0, "refresh", "saved-" + name, "--json", "-q", at));
     assertEquals(1, done.get("queries").size(), done::toString);
 
     Path fresh = Files.createTempDirectory(scratch, "fresh");
@@ -176,16 +176,8 @@ final class LibraryOnClusterTest extends LibraryAnswers {
         .toList();
   }
 
-  private static void accrete(String... arguments) {
-    run(0, arguments);
-  }
-
-  /** Returns all that the command printed. */
-  private static String run(int exitCode, String... arguments) {
-    ByteArrayOutputStream said = new ByteArrayOutputStream();
-    PrintStream stream = new PrintStream(said, true, UTF_8);
-    assertEquals(exitCode, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
-    return said.toString(UTF_8);
+  private static void accrete(String... arguments) throws IOException {
+    commands.run(0, arguments);
   }
 
   private static long parse(Type type, String text, SymbolDictionary symbols) {
