@@ -11,6 +11,9 @@ import org.accrete.core.wire.Tag;
 public record Sickness(@Tag(1) Resource resource, @Tag(2) String reason, @Tag(3) boolean relieved) {
   public static final String KEEPS_PAUSING = "it keeps pausing";
 
+  /** Begins the reason of a disk that is hung, and not only slow. */
+  public static final String UNANSWERED = "its disk left a call unanswered";
+
   /** What can be slow. Slow processors make the others seem slow too. */
   public enum Resource {
     @Tag(1)
@@ -19,6 +22,10 @@ public record Sickness(@Tag(1) Resource resource, @Tag(2) String reason, @Tag(3)
     DISK,
     @Tag(3)
     LINK
+  }
+
+  public boolean isHung() {
+    return reason.startsWith(UNANSWERED);
   }
 
   public Sickness withRelieved(boolean value) {

@@ -34,7 +34,7 @@ final class Speeds {
                   .formatted(Math.round(100 * result.rate() / others));
       case DISK ->
           stalledSeconds > 0
-              ? "its disk left a call unanswered for " + stalledSeconds + " s"
+              ? Sickness.UNANSWERED + " for " + stalledSeconds + " s"
               : compare("its disk moves", result.rate(), others);
       case LINK -> compare("its link carries", result.rate(), others);
     };

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.control.api.Sickness;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
@@ -72,7 +73,10 @@ final class FullDiskExclusions {
         .toList();
   }
 
-  /** Whether this node can be without partitions, as well as those that already are. */
+  /**
+   * Whether this node can be without partitions, as well as those that already are. Hung disks do
+   * not count towards the quarter, since their nodes would do no work anyway.
+   */
   boolean canDoWithout(NodeId node) {
     Set<NodeId> out = out();
     out.add(node);
@@ -80,10 +84,20 @@ final class FullDiskExclusions {
     long spared =
         out.stream()
             .filter(each -> state.view().findLive(each).filter(Member::draining).isEmpty())
+            .filter(each -> !isHung(each))
             .count();
-    return spared <= Math.max(1, members / MOST_EXCLUDED_DIVISOR)
+    return (isHung(node) || spared <= Math.max(1, members / MOST_EXCLUDED_DIVISOR))
         && areOthersEnough(out)
         && areTwoRacksLeft(out);
+  }
+
+  private boolean isHung(NodeId node) {
+    return state
+        .view()
+        .findLive(node)
+        .flatMap(Member::sickness)
+        .filter(Sickness::isHung)
+        .isPresent();
   }
 
   private Set<NodeId> out() {

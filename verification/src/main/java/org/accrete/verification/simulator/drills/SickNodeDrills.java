@@ -35,6 +35,7 @@ final class SickNodeDrills {
           new Drill("HUNG_DISK_IN_A_LOAD", DrillSettings.of(4), SickNodeDrills::hungDiskInALoad),
           new Drill("GROWING_PAUSES", DrillSettings.of(5), SickNodeDrills::growingPauses),
           new Drill("MANY_SICK_NODES", DrillSettings.slow(11), SickNodeDrills::manySick),
+          new Drill("MANY_HUNG_DISKS", DrillSettings.slow(11), SickNodeDrills::manyHung),
           new Drill("NOBODY_IS_SICK", DrillSettings.slow(5), SickNodeDrills::nobodyIsSick),
           new Drill(
               "BUSY_LEADER_ON_STARVED_PROCESSORS",
@@ -160,6 +161,15 @@ final class SickNodeDrills {
         "a quarter have no work",
         0,
         () -> cluster.nodes().stream().filter(node -> !owns(cluster, node)).count() == 2);
+    cluster.finish(query);
+  }
+
+  /** Nothing is gained by leaving work with a hung disk, however many there are. */
+  private static void manyHung(DrillCluster cluster) {
+    long query = cluster.submit(paths(cluster));
+    List<NodeId> hung = cluster.workers().subList(0, 4);
+    hung.forEach(node -> cluster.inject(FaultType.HUNG_DISK, node, SICK_NANOS));
+    await(cluster, "none has work", 60, () -> hung.stream().noneMatch(node -> owns(cluster, node)));
     cluster.finish(query);
   }
 
