@@ -7,15 +7,17 @@ The query reported next to nothing lost. So it did if the other coordinators kep
 
 **Fix.** Every node that answers gives a reading: its wall clock, less the date of the last entry. Two readings count. The former leader's is right unless its clock has jumped, since that clock dated the entry.
 The one that most nodes agree on is right unless the date was wrong. The shorter is reported, unless it is negative. Where no two clocks agree, only the former leader's counts, and only up to 30 s.
-The cluster's own clock moves as before, so nothing expires sooner. No format changed.
+The cluster's own clock moves as before, so nothing expires sooner.
 
-**Still open.** If the former leader's clock was ahead, and it is put right during the outage or its node does not return in time, no reading is right, and too little is reported. If it was behind, too much is.
-The log holds no other date, so no rule can tell these cases from an outage of another length. Answers are not affected.
+**A second fix.** If the former leader's clock was wrong, and was put right during the outage, no reading was right. An outage of 20 s was reported as 1 s, or as two days.
+Each entry of the log now also says how far the leader's clock is from the date that most hosts agree on (`AgreedDate`). If most agree after the outage too, those two dates time it.
 
-We tried a second date: each entry also says how far the leader's clock is from the median of those that answered its probes. The test below then passes, and so does an outage of 600 s with a clock that was two days ahead or behind.
-Two cases still failed, both with an outage of 20 s. A leader that took over without a restart has probed too few nodes, and 1 s was reported. A clock that was behind and is put right agrees with the others, so the cluster's own clock
-moves on by its 30 s, and 31 were reported. A whole fix needs every leader to keep asking for the clocks, a new field in every entry of the log, and other nodes' clocks to have a say in what expires. It was not kept.
-A date on each node's own disk was not tried.
+A first attempt at this failed in two cases. A leader that had taken over without a restart had asked too few nodes, so now every leader asks up to four, in each epoch and every ten seconds.
+And a clock that was put forward moved the cluster's own clock on by 30 s, so the agreed dates now shorten that step. They never lengthen it, so nothing expires sooner.
+
+**Cost.** Those probes, and about three bytes in each entry.
+
+**What no rule can tell.** If every coordinator was down, and most hosts' clocks disagreed or jumped together, nothing has measured the outage. Answers are not affected.
 
 **Test.** In `OutageTest`, `anOutageIsReportedThoughTheLeadersClockIsFarOff`, `aClockThatWasAlwaysFarOffTimesIt`, `nodesThatKeptRunningTimeALongOutageToo` and `theOtherClocksTimeItForOneThatIsALittleOff` fail without the fix.
-The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` is expected to fail.
+The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` and `soItIsIfThatLeaderTookOverWithoutARestart` fail without the second fix.

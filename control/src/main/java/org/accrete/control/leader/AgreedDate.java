@@ -10,16 +10,17 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.LeaderReply;
-import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The date by which tokens expire: the median of the wall clocks of up to five hosts, so that a
- * minority of wrong ones does not move it. The clocks are read only while the date is in demand.
+ * minority of wrong ones does not move it. Each change is logged with it too, if most of them
+ * agree, so that a later leader can time an outage.
  */
 final class AgreedDate {
   private static final int MOST_PEERS = 4;
@@ -28,31 +29,43 @@ final class AgreedDate {
   private static final long AGREEING_MILLIS = 2_000;
 
   private final LeaderContext context;
-  private final Catalogue state;
+  private final WorkingState workingState;
 
   /** How far each peer's wall clock was ahead of this node's monotonic one. */
   private final Map<NodeId, Long> offsetMillis = new TreeMap<>();
 
   private final Set<NodeId> awaited = new HashSet<>();
   private long polledAtMillis;
+  private long polledInEpoch;
 
-  AgreedDate(LeaderContext context, Catalogue state) {
+  AgreedDate(LeaderContext context, WorkingState workingState) {
     this.context = context;
-    this.state = state;
+    this.workingState = workingState;
     polledAtMillis = monotonicMillis() - POLL_EVERY_MILLIS;
   }
 
   void heard(NodeId peer, long wallMillis) {
     if (awaited.remove(peer)) {
       offsetMillis.put(peer, wallMillis - monotonicMillis());
+      // A late answer may have waited out a pause of this node's, as all the others then did.
+      if (monotonicMillis() - polledAtMillis < PATIENCE_MILLIS) {
+        List<Long> dates = dates();
+        workingState.setAgreedDate(
+            Optional.of(dates.get(dates.size() / 2)).filter(median -> mostAgreeOn(median, dates)));
+      }
+    }
+  }
+
+  void step() {
+    if (monotonicMillis() - polledAtMillis >= POLL_EVERY_MILLIS
+        || polledInEpoch != workingState.state().epoch().number()) {
+      poll();
     }
   }
 
   /** Goes on at once if most clocks agreed with this node's, and else once they have been read. */
   DeferredReply whenKnown(LongFunction<DeferredReply> next) {
-    if (monotonicMillis() - polledAtMillis >= POLL_EVERY_MILLIS) {
-      poll();
-    }
+    step();
     return new DeferredReply() {
       private @Nullable DeferredReply reply = tryToBegin();
 
@@ -68,15 +81,25 @@ final class AgreedDate {
     };
   }
 
-  private Optional<Long> date() {
-    long own = context.wallClock().millis();
-    List<Long> dates = new ArrayList<>(List.of(own));
+  /** In order. */
+  private List<Long> dates() {
+    List<Long> dates = new ArrayList<>(List.of(context.wallClock().millis()));
     offsetMillis.values().forEach(offset -> dates.add(monotonicMillis() + offset));
     dates.sort(null);
-    long agreeing = dates.stream().filter(date -> Math.abs(date - own) <= AGREEING_MILLIS).count();
+    return dates;
+  }
+
+  private boolean mostAgreeOn(long wallMillis, List<Long> dates) {
+    long agreeing =
+        dates.stream().filter(date -> Math.abs(date - wallMillis) <= AGREEING_MILLIS).count();
     long unheard = awaited.stream().filter(peer -> !offsetMillis.containsKey(peer)).count();
+    return 2 * agreeing > dates.size() + unheard;
+  }
+
+  private Optional<Long> date() {
+    List<Long> dates = dates();
     boolean isKnown =
-        2 * agreeing > dates.size() + unheard
+        mostAgreeOn(context.wallClock().millis(), dates)
             || awaited.isEmpty()
             || monotonicMillis() - polledAtMillis >= PATIENCE_MILLIS;
     return Optional.of(dates.get(dates.size() / 2)).filter(_ -> isKnown);
@@ -84,9 +107,10 @@ final class AgreedDate {
 
   private void poll() {
     polledAtMillis = monotonicMillis();
+    polledInEpoch = workingState.state().epoch().number();
     Set<String> hosts = new HashSet<>(Set.of(context.self().host()));
     awaited.clear();
-    for (Member member : state.view().live()) {
+    for (Member member : workingState.state().view().live()) {
       if (awaited.size() < MOST_PEERS && hosts.add(member.host())) {
         awaited.add(member.id());
       }

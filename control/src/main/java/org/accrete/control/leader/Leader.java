@@ -127,7 +127,7 @@ public final class Leader {
     decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
     ledger = new RequestLedger(workingState);
-    date = new AgreedDate(context, workingState.state());
+    date = new AgreedDate(context, workingState);
     settings = new SettingVersions(workingState);
   }
 
@@ -177,6 +177,7 @@ public final class Leader {
     if (!membership.hasStartedEpoch()) {
       return;
     }
+    date.step();
     rebalancer.step();
     requests.step();
     queries.step();

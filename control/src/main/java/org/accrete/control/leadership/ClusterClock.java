@@ -36,10 +36,18 @@ final class ClusterClock {
   /** The most that it can be behind, by the word of nodes that have not restarted. */
   private long mostOutageMillis;
 
+  private final Optional<Long> lastAheadMillis;
+
+  /**
+   * How far the wall clocks of most hosts are ahead of this node's monotonic one, if they agree.
+   */
+  private Optional<Long> agreedOffsetMillis = Optional.empty();
+
   /** Goes on from the last committed change, which a restarted node has only replayed. */
   ClusterClock(LeaderContext context, ClusterTime last, boolean restarted) {
     this.context = context;
     lastMillis = last.millis();
+    lastAheadMillis = last.wallAheadMillis();
     startNanos = context.scheduler().nanos();
     long idleMillis = context.committedState().idleNanos() / 1_000_000;
     startMillis = lastMillis + idleMillis;
@@ -58,23 +66,37 @@ final class ClusterClock {
     outageMillisByNode.put(peer, ownOutageMillis + wallMillis - context.wallClock().millis());
   }
 
-  /**
-   * How much of the outage {@link #skipOutage} leaves out, as far as that is known. The last change
-   * was dated by the former leader's wall clock. That clock times the outage unless it has jumped
-   * since, and those of most nodes do unless it was wrong. A wrong reading is probably negative or
-   * too long, so the shorter of the two counts.
-   */
+  void setAgreedDate(Optional<Long> wallMillis) {
+    agreedOffsetMillis = wallMillis.map(date -> date - monotonicMillis());
+  }
+
+  /** How much of the outage {@link #skipOutage} leaves out, as far as that is known. */
   long uncountedMillis(NodeId formerLeader) {
+    long outageMillis = betweenAgreedDates().orElseGet(() -> sinceLeadersDate(formerLeader));
+    return Math.max(0, Math.min(outageMillis, mostOutageMillis) - believedOutageMillis());
+  }
+
+  /** The outage, if most wall clocks agreed both before it and after it. */
+  private Optional<Long> betweenAgreedDates() {
+    return lastAheadMillis
+        .flatMap(ahead -> agreedOutageMillis().map(millis -> millis + ahead))
+        .filter(millis -> millis >= -AGREEING_CLOCKS_MILLIS);
+  }
+
+  /**
+   * The last change was dated by the former leader's wall clock. That clock times the outage unless
+   * it has jumped since, and those of most nodes do unless it was wrong. A wrong reading is
+   * probably negative or too long, so the shorter of the two counts.
+   */
+  private long sinceLeadersDate(NodeId formerLeader) {
     Optional<Long> agreed = agreedOutageMillis();
     Optional<Long> former =
         Optional.ofNullable(outageMillisByNode.get(formerLeader))
             .filter(millis -> agreed.isPresent() || millis <= LONGEST_OUTAGE_MILLIS);
-    long outageMillis =
-        Stream.concat(agreed.stream(), former.stream())
-            .filter(millis -> millis >= -AGREEING_CLOCKS_MILLIS)
-            .min(Long::compare)
-            .orElse(0L);
-    return Math.max(0, Math.min(outageMillis, mostOutageMillis) - believedOutageMillis());
+    return Stream.concat(agreed.stream(), former.stream())
+        .filter(millis -> millis >= -AGREEING_CLOCKS_MILLIS)
+        .min(Long::compare)
+        .orElse(0L);
   }
 
   /** Moves the clock on by the time that this node was down, and says how far. */
@@ -90,12 +112,21 @@ final class ClusterClock {
   }
 
   ClusterTime now() {
-    return new ClusterTime(millis(), context.wallClock().millis());
+    long wallMillis = context.wallClock().millis();
+    return new ClusterTime(
+        millis(),
+        wallMillis,
+        agreedOffsetMillis.map(offset -> wallMillis - monotonicMillis() - offset));
+  }
+
+  private long monotonicMillis() {
+    return context.scheduler().nanos() / 1_000_000;
   }
 
   private long believedOutageMillis() {
+    long shortest = Math.min(ownOutageMillis, betweenAgreedDates().orElse(Long.MAX_VALUE));
     long claimed =
-        Math.max(0, Math.min(ownOutageMillis, LONGEST_OUTAGE_MILLIS - (startMillis - lastMillis)));
+        Math.max(0, Math.min(shortest, LONGEST_OUTAGE_MILLIS - (startMillis - lastMillis)));
     if (mostOutageMillis <= claimed) {
       return mostOutageMillis;
     }

@@ -135,6 +135,11 @@ public final class WorkingState {
     time.compareWith(peer, wallMillis);
   }
 
+  /** Notes what most hosts' wall clocks say now, or that they do not agree. */
+  public void setAgreedDate(Optional<Long> wallMillis) {
+    time.setAgreedDate(wallMillis);
+  }
+
   /** Once, with the term's first epoch. The time that is skipped may not really have passed. */
   public void skipOutage(NodeId formerLeader) {
     long uncountedMillis = time.uncountedMillis(formerLeader);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Duration;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.Member;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,16 +99,25 @@ class OutageTest extends QueryScenario {
     assertEquals(45, lostSeconds(query), 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"172800, 20", "-172800, 20", "172800, 600", "-172800, 600", "10, 60", "-10, 15"})
+  void anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt(int secondsAhead, int seconds)
+      throws IOException {
+    cluster.wallErrorMillis = secondsAhead * 1_000L;
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = 0;
+    cluster.restartAllAfter(seconds * 1_000L);
+    assertEquals(seconds, lostSeconds(query), 2, "seconds lost");
+  }
+
   @Test
-  void anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt() throws IOException {
+  void soItIsIfThatLeaderTookOverWithoutARestart() throws IOException {
     cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.replaceLeader();
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = 0;
     cluster.restartAllAfter(20_000);
-    ExpectedFailure.of(
-        "bugs/outage-left-out.md",
-        "seconds lost",
-        () -> assertEquals(20, lostSeconds(query), 2, "seconds lost"));
+    assertEquals(20, lostSeconds(query), 2, "seconds lost");
   }
 
   private double lostSeconds(long query) {

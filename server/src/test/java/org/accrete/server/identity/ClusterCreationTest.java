@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
@@ -144,7 +145,8 @@ class ClusterCreationTest {
   void aRecoveryThatNeverStartedIsDoneAgainFromALaterLog(int mistakes) throws IOException {
     Path later = coordinator("later", 3);
     LogEntry start = FirstState.ofNewCluster(first);
-    LogEntry further = new LogEntry(50, first, new ClusterTime(9_000, 9_000), start.edits());
+    LogEntry further =
+        new LogEntry(50, first, new ClusterTime(9_000, 9_000, Optional.empty()), start.edits());
     FirstLog log = new FirstLog(DataFolder.consensusIn(later), first);
     log.stage(3, COORDINATORS, out -> StoredCodec.write(LogEntry.class, further, out));
     log.install();
