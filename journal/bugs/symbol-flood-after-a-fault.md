@@ -23,6 +23,7 @@ We did not build two simpler bounds. A fixed multiple of the heap could fail a s
 **A second fix.** A node that first heard of a stage after the fault did not know who would have owned each partition, so each had a whole allowance, and a flood took up to a dozen heaps on each node.
 The leader now logs the first owners with the stage, which takes a byte or two for each partition. A stage that begins after a fault inherits them from the one before, unless the cluster has grown.
 
-**What is left.** They are unknown if the fault came before the query's first stage, or the leader changed between two stages. Each partition then still has a whole allowance.
+**A third fix.** Between two stages only the leader's memory had the first owners, so under a new leader each partition again had a whole allowance. They are now logged with what the query has sealed.
+A query that meets a fault before its first stage is treated as if it had been submitted after it. We did not take the present owners in place of unknown ones, since two busy partitions could then share one allowance, and fail a sound query.
 
-**Test.** The four cases in `SymbolLimitTest`. The drill `CRASH_BEFORE_MANY_SYMBOLS` shows that a sound query still completes.
+**Test.** The four cases in `SymbolLimitTest`, and `FirstOwnersTest`. The drill `CRASH_BEFORE_MANY_SYMBOLS` shows that a sound query still completes.

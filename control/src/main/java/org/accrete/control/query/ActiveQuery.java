@@ -39,10 +39,6 @@ final class ActiveQuery {
   final EstimateReview review = new EstimateReview();
   final ExplosionReview explosions = new ExplosionReview();
   final HandoverCost handoverCost = new HandoverCost();
-
-  /** Those of the stage that ended last, if that was under this leader. */
-  List<Integer> lastFirstOwners = List.of();
-
   final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();
   final LogicalPlanCache logicalPlan = new LogicalPlanCache();

@@ -209,7 +209,6 @@ final class HistoryRecorder {
   }
 
   void stageEnded(ActiveQuery run, RunningStage stage, boolean sealed) {
-    run.lastFirstOwners = stage.firstOwners();
     sample(run, stage, true);
     saveHandoverCost(run);
     if (sealed && run.abandonedStage.stream().allMatch(lost -> lost.isRedoneBy(stage.plan()))) {

@@ -117,14 +117,15 @@ final class StageLifecycle {
   }
 
   void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {
+    SealedWork work = state.get(SealedWork.class, run.id());
+    boolean afterFault = !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty();
+    List<Integer> firstOwners = firstOwners(work.firstOwners(), afterFault);
     workingState.put(
-        state
-            .get(SealedWork.class, run.id())
-            .without((name, _) -> next.unneededTables().contains(name))
-            .withCached(cachedTablesOf(next, planned)));
+        work.without((name, _) -> next.unneededTables().contains(name))
+            .withCached(cachedTablesOf(next, planned))
+            .withFirstOwners(firstOwners));
     StagePlan plan = next.stage();
     long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
-    boolean afterFault = !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty();
     RunningStage stage =
         new RunningStage(
             run.id(),
@@ -139,21 +140,18 @@ final class StageLifecycle {
             run.heavy,
             false,
             afterFault,
-            firstOwners(run, afterFault));
+            firstOwners);
     workingState.put(stage);
     copyPolicy.started(run, stage);
   }
 
   /** After a fault they stay those of the last stage, unless the cluster has grown. */
-  private List<Integer> firstOwners(ActiveQuery run, boolean afterFault) {
+  private List<Integer> firstOwners(List<Integer> last, boolean afterFault) {
     List<Integer> now =
         StageOrder.numbered(state.view().placement().stream().map(ReplicaSet::owner).toList());
-    if (!afterFault) {
-      return now;
-    } else if (run.lastFirstOwners.size() != now.size()) {
-      return List.of();
-    }
-    return Collections.max(now) > Collections.max(run.lastFirstOwners) ? now : run.lastFirstOwners;
+    return afterFault && last.size() == now.size() && Collections.max(last) >= Collections.max(now)
+        ? last
+        : now;
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

@@ -21,6 +21,7 @@ import org.accrete.core.wire.Tag;
  *     append, a drop or the cache's limit takes them from the cache, so it never has to build them
  *     again.
  * @param mostDerivedRows of any table that it has sealed for itself, even one since dropped
+ * @param firstOwners those of its latest stage, as in {@link org.accrete.runtime.port.StageOrder}
  */
 @Tag(13)
 public record SealedWork(
@@ -30,10 +31,11 @@ public record SealedWork(
     @Tag(value = 4, buildSpecific = true) List<Hub> hubs,
     @Tag(5) Map<String, Long> observedRows,
     @Tag(6) Map<String, Long> cached,
-    @Tag(7) long mostDerivedRows)
+    @Tag(7) long mostDerivedRows,
+    @Tag(8) List<Integer> firstOwners)
     implements CatalogueEntry {
   public static SealedWork none(long query) {
-    return new SealedWork(query, Map.of(), Set.of(), List.of(), Map.of(), Map.of(), 0);
+    return new SealedWork(query, Map.of(), Set.of(), List.of(), Map.of(), Map.of(), 0, List.of());
   }
 
   /** Its own tables, and the cached ones that it holds on to. */
@@ -50,7 +52,8 @@ public record SealedWork(
         hubs,
         observedRows,
         without(cached, unwanted),
-        mostDerivedRows);
+        mostDerivedRows,
+        firstOwners);
   }
 
   private static Map<String, Long> without(
@@ -72,22 +75,43 @@ public record SealedWork(
         hubs,
         observedRows,
         cached,
-        Math.max(mostDerivedRows, mostRows));
+        Math.max(mostDerivedRows, mostRows),
+        firstOwners);
   }
 
   public SealedWork withCached(Map<String, Long> more) {
     return new SealedWork(
-        query, tables, errors, hubs, observedRows, union(cached, more), mostDerivedRows);
+        query,
+        tables,
+        errors,
+        hubs,
+        observedRows,
+        union(cached, more),
+        mostDerivedRows,
+        firstOwners);
   }
 
   public SealedWork withHubs(List<Hub> more) {
     List<Hub> all = Stream.concat(hubs.stream(), more.stream()).toList();
-    return new SealedWork(query, tables, errors, all, observedRows, cached, mostDerivedRows);
+    return new SealedWork(
+        query, tables, errors, all, observedRows, cached, mostDerivedRows, firstOwners);
   }
 
   public SealedWork withObservedRows(Map<String, Long> more) {
     return new SealedWork(
-        query, tables, errors, hubs, union(observedRows, more), cached, mostDerivedRows);
+        query,
+        tables,
+        errors,
+        hubs,
+        union(observedRows, more),
+        cached,
+        mostDerivedRows,
+        firstOwners);
+  }
+
+  public SealedWork withFirstOwners(List<Integer> owners) {
+    return new SealedWork(
+        query, tables, errors, hubs, observedRows, cached, mostDerivedRows, owners);
   }
 
   private static Map<String, Long> union(Map<String, Long> old, Map<String, Long> more) {

@@ -86,6 +86,9 @@ final class LeaderFixture implements Consensus {
 
   final Map<Part, byte[]> answerFiles = new HashMap<>();
 
+  /** Whether the plans that are asked for now are never made. */
+  boolean holdsPlans;
+
   /** Whether the log commits anything. */
   boolean quorum = true;
 
@@ -227,7 +230,13 @@ final class LeaderFixture implements Consensus {
         committedState,
         folder,
         tasks::add,
-        new PlanningPool(clock, tasks::add),
+        new PlanningPool(
+            clock,
+            plan -> {
+              if (!holdsPlans) {
+                tasks.add(plan);
+              }
+            }),
         _ -> progress,
         fusedQueries,
         part ->

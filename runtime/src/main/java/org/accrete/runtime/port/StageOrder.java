@@ -23,7 +23,7 @@ import org.accrete.core.table.Part;
  * @param afterFault whether its query had met a fault before the stage began
  * @param lostParts if there are any, the stage has run before, and seals only these again
  * @param firstOwners by partition, the {@link #numbered} node that would have begun the stage with
- *     it, had its query met no fault. Empty if that is unknown
+ *     it, had its query met no fault. Empty in a rebuild, which has kept the limit once
  */
 public record StageOrder(
     long id,

@@ -244,7 +244,8 @@ final class PromisesTest {
               false,
               List.of());
       SealedWork work =
-          new SealedWork(ending.id(), tables, Set.of(), List.of(), Map.of(), Map.of(), 0);
+          new SealedWork(
+              ending.id(), tables, Set.of(), List.of(), Map.of(), Map.of(), 0, List.of());
       Epoch epoch = new Epoch(log.size() + 1, new NodeId("leader:1"), 0, true);
       CatalogueEdits edits = new CatalogueEdits(List.of(epoch, stage, work), List.of());
       log.add(new LogEntry(log.size() + 1, 1, ClusterTime.ORIGIN, edits).encode().next());
