@@ -22,6 +22,7 @@ _SILENCE_SECONDS = 2.0
 _COSTLY_SILENCE_SECONDS = 15.0
 _PROBE_SECONDS = 5.0
 _BETWEEN_ROUNDS_SECONDS = 0.2
+_MOST_LATE_REFUSALS = 3
 
 #: A cluster that has never answered and is not listening is more likely stopped than busy.
 _PATIENCE_WITH_NOBODY_SECONDS = 2.0
@@ -91,6 +92,7 @@ class Connection:
         heard = time.monotonic()
         silence = _COSTLY_SILENCE_SECONDS if costly else _SILENCE_SECONDS
         troubles = {}
+        refused = []
 
         def is_working():
             """Costly work takes as long as it takes, at a node that answers other requests."""
@@ -109,7 +111,14 @@ class Connection:
                     self._suspect(address, True)
                     silence *= 2 if isinstance(trouble, socket.timeout) else 1
                 self._raise_if_refused_everywhere(troubles)
-                if time.monotonic() - heard > self._patience_with(troubles):
+                if method == "GET" and isinstance(troubles[address], Unavailable):
+                    refused.append(time.monotonic())
+                # A node may take so long to refuse that its signs of life would never let this end.
+                always_refused = (
+                    len(refused) > _MOST_LATE_REFUSALS
+                    and refused[-_MOST_LATE_REFUSALS] - refused[0] > self._patience
+                )
+                if always_refused or time.monotonic() - heard > self._patience_with(troubles):
                     lines = "".join(f"\n  {node}: {why}" for node, why in troubles.items())
                     raise Unavailable("the cluster does not answer." + lines)
             time.sleep(_BETWEEN_ROUNDS_SECONDS)

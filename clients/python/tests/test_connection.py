@@ -37,9 +37,12 @@ def listener():
             refuses = self.path != "/health" and self.is_impostor
             problem = {"kind": "unauthenticated", "message": "go away"}
             body = json.dumps(problem if refuses else {"nonce": "n"}).encode()
-            self.send_response(401 if refuses else 200)
+            status = 401 if refuses else server.task_status if "/tasks" in self.path else 200
+            if status == 503:
+                body = json.dumps({"kind": "unavailable", "message": "no holder is up"}).encode()
+            self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
-            checksum = zlib.crc32((b"401 " if refuses else b"200 ") + body)
+            checksum = zlib.crc32(f"{status} ".encode() + body)
             self.send_header("Accrete-Checksum", str(checksum))
             server.positions.append(self.headers["Accrete-Position"])
             self.send_header("Accrete-Position", server.position)
@@ -56,7 +59,7 @@ def listener():
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.address = f"127.0.0.1:{server.server_port}"
     server.shown, server.probes, server.is_node = [], threading.Semaphore(0), False
-    server.refusals = iter([])
+    server.refusals, server.task_status = iter([]), 200
     server.position, server.positions = "", []
     threading.Thread(target=server.serve_forever, daemon=True).start()
     yield server
@@ -73,6 +76,13 @@ def test_a_task_may_take_longer_than_the_patience(listener, monkeypatch):
     listener.is_node = True
     assert connect(listener.address, 0.3).json("GET", "tasks", costly=True)
     assert sum(path.endswith("/tasks") for path, _ in listener.shown) == 1
+
+
+def test_a_read_that_is_always_refused_slowly_is_given_up(listener, monkeypatch):
+    monkeypatch.setattr(connection, "_COSTLY_SILENCE_SECONDS", 0.2)
+    listener.is_node, listener.task_status = True, 503
+    with pytest.raises(accrete.Unavailable, match="no holder is up"):
+        connect(listener.address, 1).json("GET", "tasks", costly=True)
 
 
 def test_an_impostor_is_neither_sent_the_token_nor_believed(listener):

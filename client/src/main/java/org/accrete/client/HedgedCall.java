@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -35,6 +36,7 @@ final class HedgedCall {
   private static final int MOST_ATTEMPTS_AT_ONCE = 4;
   private static final int MOST_ASKED_FOR_QUORUM = 32;
   private static final int MOST_ERRORS_SHOWN = 5;
+  private static final int MOST_LATE_REFUSALS = 3;
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
 
@@ -52,6 +54,9 @@ final class HedgedCall {
 
   /** The node is absent if nothing listens at its address. */
   private record Missed(String node, String why, boolean absent) implements Event {}
+
+  /** The node has answered that it cannot do it now. */
+  private record Refused(String node, String why) implements Event {}
 
   private record Doubted(String node, String why) implements Event {}
 
@@ -83,6 +88,8 @@ final class HedgedCall {
   private boolean needsQuorum;
   private volatile long noQuorumNanos;
   private volatile @Nullable ClusterError noQuorum;
+  private OptionalLong firstRefusedNanos = OptionalLong.empty();
+  private int lateRefusals;
   private long nextHedgeNanos = System.nanoTime();
   private long lastHeardNanos = System.nanoTime();
   private long lastSentNanos = System.nanoTime();
@@ -146,6 +153,11 @@ final class HedgedCall {
             refusals.remove(missed.node());
             note(missed);
           }
+          case Refused(String node, String why) -> {
+            refusals.remove(node);
+            note(new Missed(node, why, false));
+            giveUpAReadIfAlwaysRefused(timeout);
+          }
           case Doubted(String node, String why) -> {
             refusals.put(node, why);
             note(new Missed(node, why, false));
@@ -178,6 +190,17 @@ final class HedgedCall {
     return !refusals.isEmpty()
         && knownNodes.order(0).stream()
             .allMatch(node -> refusals.containsKey(node) || absent.contains(node));
+  }
+
+  /** A node may take so long to refuse that its probes would keep the call going for ever. */
+  private void giveUpAReadIfAlwaysRefused(Duration timeout) {
+    long first = firstRefusedNanos.orElseGet(System::nanoTime);
+    firstRefusedNanos = OptionalLong.of(first);
+    if (request.method().equals("GET")
+        && System.nanoTime() - first > timeout.toNanos()
+        && ++lateRefusals == MOST_LATE_REFUSALS) {
+      throw giveUp();
+    }
   }
 
   private void note(Missed missed) {
@@ -289,7 +312,7 @@ final class HedgedCall {
             noQuorumNanos = System.nanoTime();
             noQuorum = error;
           }
-          return new Missed(node, error.getMessage(), false);
+          return new Refused(node, error.getMessage());
         }
       }
       if (!what.costly()) {

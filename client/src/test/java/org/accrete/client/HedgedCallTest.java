@@ -14,7 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
@@ -127,6 +129,31 @@ class HedgedCallTest {
     assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
     assertEquals(
         List.of("busy"), nodes.asked("snapshots").stream().map(FakeNodes.Asked::node).toList());
+  }
+
+  /** As when no holder of a page is up: the node searches for longer than it takes to probe it. */
+  @Test
+  void givesUpAReadThatALiveNodeKeepsRefusingSlowly() {
+    Semaphore probes = new Semaphore(0);
+    FakeNodes nodes =
+        new FakeNodes()
+            .with(
+                "only",
+                request -> {
+                  if (request.target().endsWith("/readiness")) {
+                    probes.release();
+                    return NO_DATASETS;
+                  }
+                  probes.acquireUninterruptibly();
+                  LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+                  return FakeNodes.refusal(ErrorResponse.Kind.UNAVAILABLE, "no holder is up");
+                });
+    HedgedCall call =
+        new HedgedCall(
+            nodes, new KnownNodes(List.of("only")), ApiRequest.get("rows").asCostly(), 0);
+    Duration limit = Duration.ofSeconds(4);
+    ClusterError error = assertThrows(ClusterError.class, () -> call.run(limit, limit));
+    assertTrue(error.getMessage().contains("no holder is up"), error::getMessage);
   }
 
   @Test

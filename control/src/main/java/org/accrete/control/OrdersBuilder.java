@@ -16,8 +16,6 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.OpenAnswerTable;
-import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.UncopiedStage;
@@ -90,18 +88,6 @@ final class OrdersBuilder {
   Manifest manifest(Catalogue state, long version) {
     Map<Long, List<Part>> committed = new LinkedHashMap<>();
     state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
-    Set<Long> open = new TreeSet<>();
-    state.stagesAndRebuilds().forEach(stage -> stage.openTables().forEach(open::add));
-    state.all(OpenAnswerTable.class).forEach(answers -> open.add(answers.table()));
-
-    state.all(LoadEntry.class).stream()
-        .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
-        .forEach(load -> open.addAll(load.tables()));
-
-    state.all(Rewrite.class).stream()
-        .map(Rewrite::id)
-        .filter(table -> !state.hasTable(table))
-        .forEach(open::add);
     Set<Long> staged = new TreeSet<>(state.uncopiedTables());
     state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(
@@ -112,7 +98,7 @@ final class OrdersBuilder {
         view.sick().stream().filter(Member::isRelieved).map(Member::id).collect(Collectors.toSet()),
         view.copies(),
         committed,
-        open,
+        state.openTables(),
         staged,
         state.all(IrreplaceableTable.class).stream()
             .map(IrreplaceableTable::table)

@@ -89,6 +89,7 @@ public final class AnswerWriter {
   private long usedAtMillis;
   private int turn;
 
+  /** Closes the tables of earlier terms, so every writer must be made as the term begins. */
   public AnswerWriter(
       LeaderContext context, WorkingState workingState, long idleMillis, int firstOrdinal) {
     this.firstOrdinal = firstOrdinal;

@@ -226,6 +226,23 @@ public final class Catalogue {
         .toList();
   }
 
+  /** The tables whose files nodes must keep, although no entry lists them yet. */
+  public Set<Long> openTables() {
+    Set<Long> open = new TreeSet<>();
+    stagesAndRebuilds().forEach(stage -> stage.openTables().forEach(open::add));
+    all(OpenAnswerTable.class).forEach(answers -> open.add(answers.table()));
+
+    all(LoadEntry.class).stream()
+        .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
+        .forEach(load -> open.addAll(load.tables()));
+
+    all(Rewrite.class).stream()
+        .map(Rewrite::id)
+        .filter(table -> !hasTable(table))
+        .forEach(open::add);
+    return open;
+  }
+
   /** The queries' stages, and those that rebuild lost parts. */
   public List<RunningStage> stagesAndRebuilds() {
     return Stream.concat(

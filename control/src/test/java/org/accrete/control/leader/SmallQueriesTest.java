@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
@@ -21,6 +22,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.OpenAnswerTable;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.TableParts;
@@ -29,6 +31,7 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 import org.accrete.runtime.port.FusedOrder;
 import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.FusedQueries;
@@ -162,6 +165,28 @@ class SmallQueriesTest {
     cluster.quorum = true;
     cluster.pass(100);
     assertEquals(1, writes.size());
+  }
+
+  @Test
+  void anAnswersTableStaysOpenWhileAMergeIsRecorded() {
+    cluster.load("sky", 100);
+    long append = cluster.beginLoad("sky", true);
+    cluster.putBlock(append, 0, 10);
+    cluster.ask(
+        new LeaderRequest.CommitLoad(LeaderFixture.ADA, append, 1), LeaderReply.Datasets.class);
+    cluster.pass(2_000);
+    submit(1);
+    attempts.getFirst().answer();
+    long merged = cluster.state().all(Rewrite.class).getFirst().id();
+    cluster.ask(
+        new LeaderRequest.RecordMerge(
+            merged, List.of(new Part(merged, 0, 0, 110, 100, 0)), Statistics.counted(110)),
+        LeaderReply.Done.class);
+    cluster.pass(500);
+
+    Set<Long> written = writes.stream().map(each -> each.part.table()).collect(Collectors.toSet());
+    assertEquals(2, written.size());
+    assertEquals(written, cluster.state().openTables());
   }
 
   @Test

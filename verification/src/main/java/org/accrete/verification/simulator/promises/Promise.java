@@ -33,6 +33,7 @@ public interface Promise {
         new FinishesOnceFaultsStop(),
         new RedundancyReturns(),
         new EveryCopyExists(),
+        new DeadPartsStayDead(log),
         new NothingLeaks());
   }
 

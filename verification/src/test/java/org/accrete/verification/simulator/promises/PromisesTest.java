@@ -21,9 +21,12 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.ClusterTime;
 import org.accrete.control.state.Epoch;
+import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
@@ -352,6 +355,26 @@ final class PromisesTest {
         new NothingLeaks(),
         new Observation.Emptied(0, List.of()),
         new Observation.Emptied(8, List.of()));
+  }
+
+  @Test
+  void aPartMayBeListedOnlyWhileItsTableIsOpen() {
+    OpenAnswerTable open = new OpenAnswerTable(1);
+    CatalogueEdits opening = new CatalogueEdits(List.of(new IdCounters(2, 1, 0), open), List.of());
+    CatalogueEdits closing = new CatalogueEdits(List.of(), List.of(open.key()));
+    CatalogueEdits listing =
+        new CatalogueEdits(
+            List.of(new TableParts(1, List.of(new Part(1, 0, 0, 1, 1, 0)))), List.of());
+    checkLog(opening, listing, closing);
+    assertThrows(Promise.Broken.class, () -> checkLog(opening, closing, listing));
+  }
+
+  private static void checkLog(CatalogueEdits... changes) {
+    List<byte[]> log = new ArrayList<>();
+    for (CatalogueEdits edits : changes) {
+      log.add(new LogEntry(log.size() + 1, 1, ClusterTime.ORIGIN, edits).encode().next());
+    }
+    new DeadPartsStayDead(() -> log).check(new Observation.Emptied(0, List.of()));
   }
 
   private static void breaksAtTheEnd(Promise promise, Observation... history) {
