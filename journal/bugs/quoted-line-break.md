@@ -8,7 +8,13 @@ text as a row.
 **Fix.** The split before it sees a record cross its end on a later line, and fails the load. The first wrong boundary always
 follows a right one, so it cannot be missed.
 
-That refused valid files. `RecordBoundary` now follows both readings of the line at a split's start, inside quotes and outside, until they meet or one breaks the rules of quoting. The check above stays, so a wrong choice
-can only fail the load. That takes a field of over about 100 KB or, as a tester found, fields that all begin and end with a line break, under which both readings are sound. Both are still refused. Counting the quotes from the file's start would be exact, but every node would read the whole file.
+That refused valid files. A second fix followed both readings of the line at a split's start, inside quotes and outside, until they met or one broke the rules of quoting, and otherwise guessed.
+It still refused a field of over about 100 KB and, as a tester of 5ef20a8a found, fields that all begin and end with a line break, under which both readings are sound.
 
-**Tests.** `aQuotedLineBreakNeverMakesARow` and `aLargeFileMayHaveAnyQuotedLineBreaks` in `TextInputTest`.
+Now `RecordBoundaries` never guesses. A split whose start is in doubt is empty, and the split before it reads on. Text with no quotes is the hard case, since it could all be inside one long field. A row has at most 16 MB, so a start is
+certain if no quote follows within that distance. Counting the quotes from the file's start would also be exact, but every node would read the whole file.
+
+**Cost.** A process searches up to 16 MB beyond each start for a quote, and remembers the result by megabyte. So a large CSV of numbers may be read twice, though parsed once. One core reads the 16 MB before each
+isolated quote, and all of a file whose every start is in doubt.
+
+**Tests.** `RecordBoundariesTest`, and in `TextInputTest` the four from `aQuotedLineBreakNeverMakesARow` on.

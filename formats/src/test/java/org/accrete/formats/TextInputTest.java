@@ -1,7 +1,7 @@
 package org.accrete.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static java.util.Collections.frequency;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,7 +26,6 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,12 +250,34 @@ class TextInputTest {
     List<String> rows = text("id,note\n" + row.repeat(34_000), "id", "format=csv").rows();
     assertEquals(Collections.nCopies(34_000, "1"), rows);
     String huge = "1,\"" + "2,x\n".repeat(2_000_000) + "\"\n";
-    TestInputs valid = text("id,note\n" + huge.repeat(5), "id", "format=csv");
-    valid.fails("very long quoted field");
-    ExpectedFailure.of(
-        "quoted-line-break.md",
-        "very long quoted field",
-        () -> assertEquals(5, assertDoesNotThrow(valid::rows).size()));
+    assertEquals(
+        Collections.nCopies(5, "1"), text("id,note\n" + huge.repeat(5), "id", "format=csv").rows());
+  }
+
+  /** Whichever line a split begins at, the text after it reads well inside quotes and outside. */
+  @Test
+  void quotedFieldsMayBeginAndEndWithLineBreaks() throws IOException {
+    String row = "1,\"\n2," + "x".repeat(1000) + "\n3,\"\n";
+    assertEquals(
+        Collections.nCopies(34_000, "1"),
+        text("id,note\n" + row.repeat(34_000), "id", "format=csv").rows());
+  }
+
+  @Test
+  void aFileIsStillReadInPiecesWhereItHasNoQuotes() throws IOException {
+    String plain = ("1," + "x".repeat(1021) + "\n").repeat(20 << 10);
+    String quoted = "2,\"" + "3,x\n".repeat(1 << 20) + "\"\n";
+    RowSource source = text("id,note\n" + plain + quoted + plain, "id", "format=csv").source();
+    List<String> rows = new ArrayList<>();
+    int piecesWithRows = 0;
+    for (int split = 0; split < source.splits(); split++) {
+      int before = rows.size();
+      source.read(split, block -> rows.addAll(TestInputs.print(block)));
+      piecesWithRows += rows.size() > before ? 1 : 0;
+    }
+    assertEquals(List.of(40 << 10, 1), List.of(frequency(rows, "1"), frequency(rows, "2")));
+    assertEquals((40 << 10) + 1, rows.size());
+    assertTrue(piecesWithRows > source.splits() / 3, piecesWithRows + " of " + source.splits());
   }
 
   @Test

@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class LineBuffer implements Closeable {
   private static final int WINDOW_BYTES = 128 << 10;
-  private static final int LONGEST_RECORD_BYTES = 16 << 20;
+  static final int LONGEST_RECORD_BYTES = 16 << 20;
 
   byte[] text = new byte[WINDOW_BYTES + DecimalParser.LOOKAHEAD_BYTES];
   int position;

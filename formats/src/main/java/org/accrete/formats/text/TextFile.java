@@ -74,6 +74,24 @@ record TextFile(Path path, long size, boolean gzipped, TextEncoding encoding) {
     }
   }
 
+  /** Whether the byte is among so many from an offset on. */
+  boolean holds(byte wanted, long offset, int bytes) {
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (InputStream in = open(offset)) {
+      for (int count; (count = in.readNBytes(buffer, 0, Math.min(bytes, BUFFER_BYTES))) > 0; ) {
+        for (int at = 0; at < count; at++) {
+          if (buffer[at] == wanted) {
+            return true;
+          }
+        }
+        bytes -= count;
+      }
+      return false;
+    } catch (IOException e) {
+      throw FileErrors.unreadable(path, e);
+    }
+  }
+
   /** A split does not know how many lines precede it, so they are counted only for an error. */
   private long lineAt(long offset) throws IOException {
     long line = 1;

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
@@ -13,8 +14,8 @@ import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 
 /**
- * Cuts a text file into ranges of bytes, each from one {@link RecordBoundary} to the next. The
- * first wrong boundary follows a right one, so the range before it fails.
+ * Cuts a text file into ranges of bytes. A split reads from the boundary in its range to the next
+ * that {@link RecordBoundaries} finds, and is empty if its range has none.
  */
 public final class TextSplits {
   private static final long FEWEST_BYTES = 64 << 10;
@@ -22,6 +23,7 @@ public final class TextSplits {
 
   private final TextFile file;
   private final TextDialect dialect;
+  private final RecordBoundaries boundaries;
   private final FieldMapping mapping;
   private final TextHeader header;
   private final long firstRow;
@@ -30,6 +32,7 @@ public final class TextSplits {
   private TextSplits(Path path, FileDirective directive, TextDialect dialect, long inputBytes) {
     this.dialect = dialect;
     file = TextFile.of(path);
+    boundaries = new RecordBoundaries(file, dialect);
     header = TextHeader.read(file, directive, dialect);
     mapping = FieldMapping.of(path, directive, dialect, header.names());
     firstRow = header.end();
@@ -43,27 +46,42 @@ public final class TextSplits {
   }
 
   private List<FileSplit> splits() {
-    // In a small file, parallel reading is not worth refusing a quoted line end in an unread field.
-    boolean recordsMaySpanLines =
+    // Searching for boundaries among quotes is worth it only in a large file of numbers.
+    boolean isReadWhole =
         dialect.quoted()
             && (mapping.schema().types().contains(Type.SYMBOL) || file.size() < MOST_BYTES);
     List<FileSplit> splits = new ArrayList<>();
     header.trees().ifPresent(trees -> splits.add(new TreeCountCheck(file, header, trees)));
-    if (!file.isSeekable() || recordsMaySpanLines) {
+    if (!file.isSeekable() || isReadWhole) {
       splits.add(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
       return splits;
     }
     for (long offset = firstRow; offset < file.size(); offset += splitBytes) {
-      long start = offset;
-      splits.add(blocks -> read(start, Math.min(file.size(), start + splitBytes), blocks));
+      long from = offset;
+      splits.add(blocks -> startIn(from).ifPresent(start -> read(start, endAfter(from), blocks)));
     }
     return splits;
   }
 
-  private void read(long from, long to, Consumer<RowBlock> blocks) {
-    boolean isLast = to >= file.size();
-    long start = from == firstRow ? from : RecordBoundary.near(from, file, dialect);
-    long end = isLast || !dialect.quoted() ? to : RecordBoundary.near(to, file, dialect);
+  private OptionalLong startIn(long range) {
+    return range == firstRow
+        ? OptionalLong.of(firstRow)
+        : boundaries.near(range).stream()
+            .filter(start -> start < Math.min(file.size(), range + splitBytes))
+            .findFirst();
+  }
+
+  private long endAfter(long range) {
+    for (long next = range + splitBytes; next < file.size(); next += splitBytes) {
+      OptionalLong start = startIn(next);
+      if (start.isPresent()) {
+        return start.getAsLong();
+      }
+    }
+    return file.size();
+  }
+
+  private void read(long start, long end, Consumer<RowBlock> blocks) {
     BlockBuilder rows = new BlockBuilder(mapping.directive().readTypes(), blocks);
     RowParser parser = new RowParser(dialect, mapping, rows);
     file.read(
@@ -73,15 +91,9 @@ public final class TextSplits {
             // Gzipped text may be a thousand times its file's size, and must not give as many
             // blocks.
             long blockBytes = Math.clamp((lines.offset() - start) / 16, splitBytes, MOST_BYTES);
-            parser.parse(lines, to == Long.MAX_VALUE ? lines.offset() + blockBytes : end);
+            boolean nearsEnd = end - lines.offset() < blockBytes + FEWEST_BYTES;
+            parser.parse(lines, nearsEnd ? end : lines.offset() + blockBytes);
             rows.flush();
-          }
-          if (dialect.quoted() && !isLast && Math.min(file.size(), lines.offset()) > end) {
-            throw new BadFieldException(
-                0,
-                "the row before this line has line breaks in a very long quoted field, and the file"
-                    + " is read in pieces",
-                "Gzip the file, or also read a column as a symbol. It is then read in one piece.");
           }
           if (end != Long.MAX_VALUE && lines.offset() < end) {
             throw new EOFException();
@@ -89,7 +101,7 @@ public final class TextSplits {
           parser.finish(lines);
           return rows;
         });
-    if (isLast && file.isSeekable()) {
+    if (end >= file.size() && file.isSeekable()) {
       UnendedLine.check(file, firstRow, dialect);
     }
   }
