@@ -85,6 +85,29 @@ class ComputedColumnsTest {
     read("n", "columns=@row").fails("no column is read from the file");
   }
 
+  @Test
+  void anAttributesPathStartsFromTheGroupIfItCan() {
+    Path path = folder.resolve("nested.hdf5");
+    try (WritableHdfFile file = HdfFile.write(path)) {
+      WritableGroup snapshot = file.putGroup("Snapshot");
+      snapshot.putDataset("Mass", new double[] {4});
+      WritableGroup own = snapshot.putGroup("Header");
+      own.putAttribute("Time", 0.25);
+      own.putDataset("Unused", new int[1]);
+      WritableGroup general = file.putGroup("Header");
+      Map.of("Time", 1.0, "Box", 50.0).forEach(general::putAttribute);
+      general.putDataset("Unused", new int[1]);
+    }
+    assertEquals(
+        List.of("4|0.25|1|50"),
+        TestInputs.of(
+                path,
+                "m:float own:float general:float box:float",
+                "group=Snapshot",
+                "columns=Mass:@Header/Time:@/Header/Time:@Header/Box")
+            .rows());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"snap_099.hdf5", "snap_099.h5"})
   void theEndingIsNotANumberInTheName(String name) {

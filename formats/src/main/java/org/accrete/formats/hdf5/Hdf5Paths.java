@@ -64,10 +64,19 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
         .anyMatch(path -> has(root, absolute(path.parent) + "/" + path.name));
   }
 
-  /** One value of an attribute, named as {@code Header/Time} or {@code Header/MassTable[1]}. */
+  /**
+   * One value of an attribute, named as {@code Header/Time} or {@code Header/MassTable[1]}. The
+   * path starts from the directive's group if the attribute is there, and otherwise from the root.
+   */
   Object attribute(String text) {
     ColumnPath path = ColumnPath.of(text);
-    Hdf5Object owner = walk(path.parent);
+    Optional<Hdf5Object> inGroup = find(absolute(path.parent));
+    Hdf5Object owner =
+        inGroup
+            .filter(each -> names(each.attributeNames()).search(path.name).isPresent())
+            .or(() -> find(path.parent))
+            .or(() -> inGroup)
+            .orElseGet(() -> walk(path.parent));
     List<String> names = owner.attributeNames();
     List<Object> values = owner.attribute(names.get(names(names).find(path.name))).orElseThrow();
     if (path.component == Hdf5Column.WHOLE ? values.size() != 1 : path.component >= values.size()) {
@@ -145,6 +154,17 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
       object = child(object, step);
     }
     return true;
+  }
+
+  private Optional<Hdf5Object> find(String path) {
+    Optional<Hdf5Object> found = Optional.of(root);
+    for (String step : steps(path)) {
+      found =
+          found
+              .filter(each -> !each.isDataset() && names(each.names()).search(step).isPresent())
+              .map(parent -> child(parent, step));
+    }
+    return found;
   }
 
   private Hdf5Object walk(String path) {
