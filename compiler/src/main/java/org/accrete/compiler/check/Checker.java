@@ -149,7 +149,7 @@ public final class Checker {
 
   private void add(Statement.Parameter parameter) {
     Type type = declarations.declaredType(parameter.type().orElseThrow()).primitive();
-    ConstantTyping.value(parameter.value(), type);
+    ConstantTyping.datum(parameter.value(), type);
     parameters.add(new Program.Parameter(parameter.name().text(), type, parameter.value().text()));
   }
 

@@ -32,9 +32,8 @@ final class ConstantTyping {
       return new Term.Text(constant.text());
     }
     try {
-      boolean decimal = !constant.text().contains("x") && !constant.text().contains("b");
       long bits =
-          type == Type.FLOAT && !decimal
+          type == Type.FLOAT && !isDecimal(constant.text())
               ? Double.doubleToRawLongBits(
                   (double) Values.parseNumeric(Type.NUMBER, constant.text()))
               : Values.parseNumeric(type, constant.text());
@@ -45,11 +44,15 @@ final class ConstantTyping {
     }
   }
 
-  /** A value in a row that comes with a query. A whole number of up to 64 bits may be an id. */
+  /** A value that is stored or matched. A whole number of up to 64 bits may be an id. */
   static Term.Value datum(Argument.Constant constant, Type type) {
     Term.Value value = value(constant, type);
-    if (type == Type.FLOAT && constant.text().matches("-?\\d+")) {
-      BigDecimal whole = new BigDecimal(constant.text());
+    String text = constant.text();
+    if (type == Type.FLOAT && (!isDecimal(text) || text.matches("-?\\d+"))) {
+      BigDecimal whole =
+          isDecimal(text)
+              ? new BigDecimal(text)
+              : BigDecimal.valueOf(Values.parseNumeric(Type.NUMBER, text));
       if (whole.toBigInteger().bitLength() <= Long.SIZE
           && whole.compareTo(new BigDecimal(whole.doubleValue())) != 0
           && whole.compareTo(BigDecimal.valueOf(whole.doubleValue())) != 0) {
@@ -78,6 +81,10 @@ final class ConstantTyping {
             "a quantile needs a constant or a parameter from 0 to 1, not "
                 + written.span().quoted(),
             "write the 16th percentile as `quantile(0.16) x : { ... }`");
+  }
+
+  private static boolean isDecimal(String numeral) {
+    return !numeral.contains("x") && !numeral.contains("b");
   }
 
   private static String range(Type type) {

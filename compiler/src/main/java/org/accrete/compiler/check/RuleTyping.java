@@ -82,7 +82,8 @@ final class RuleTyping {
       String user =
           "column `%s` of `%s`".formatted(relation.columns().get(column).name(), relation.name());
       arguments.add(
-          terms.require(atom.arguments().get(column), new TypeVariable(types.get(column)), user));
+          terms.requireExact(
+              atom.arguments().get(column), new TypeVariable(types.get(column)), user));
     }
     return arguments;
   }

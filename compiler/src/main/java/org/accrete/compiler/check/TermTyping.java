@@ -45,14 +45,28 @@ final class TermTyping {
     return () -> sourceMap.note(typed.term().get(), span);
   }
 
+  /** The same for a value that is stored or matched, which must not be a rounded numeral. */
+  Supplier<Term> requireExact(Argument argument, TypeVariable needed, String user) {
+    Supplier<Term> term = require(argument, needed, user);
+    return () -> {
+      if (argument instanceof Argument.Constant constant) {
+        ConstantTyping.datum(constant, needed.resolve());
+      }
+      return term.get();
+    };
+  }
+
   Supplier<Term> apply(
       ScalarOperator operator, OperatorSignature signature, List<Argument> operands, String user) {
     List<Supplier<Term>> terms = new ArrayList<>();
     for (Argument operand : operands) {
-      terms.add(
-          OperatorSignature.isRealFunction(operator)
-              ? asFloat(operand, user)
-              : require(operand, signature.operands().get(terms.size()), user));
+      if (OperatorSignature.isRealFunction(operator)) {
+        terms.add(asFloat(operand, user));
+      } else if (operator == ScalarOperator.EQUAL || operator == ScalarOperator.NOT_EQUAL) {
+        terms.add(requireExact(operand, signature.operands().get(terms.size()), user));
+      } else {
+        terms.add(require(operand, signature.operands().get(terms.size()), user));
+      }
     }
     return () -> new Term.Apply(operator, all(terms), signature.result().resolve());
   }
