@@ -20,18 +20,31 @@ class ProgramWarning(UserWarning):
     """A program runs, but probably not as it was meant to; or an output is empty or has merged rows."""
 
 
+class Generated(str):
+    """A program that the client wrote, which includes only the library's files."""
+
+
 def with_includes(name, text):
     """The cluster looks in its library for whatever is not a file here."""
     includes = {}
-    unread = [(name, text)]
+    unread = [] if isinstance(text, Generated) else [(name, text)]
     while unread:
         includer, source = unread.pop()
         for written in filter(None, _INCLUDE.findall(source)):
-            file = posixpath.normpath(posixpath.join(posixpath.dirname(includer), written))
-            if file not in includes and Path(file).is_file():
-                includes[file] = Path(file).read_text(encoding="utf-8")
-                unread.append((file, includes[file]))
+            for file in _candidates(posixpath.dirname(includer), written):
+                if file not in includes and Path(file).is_file():
+                    includes[file] = Path(file).read_text(encoding="utf-8")
+                    unread.append((file, includes[file]))
     return {"name": name, "text": text, "includes": includes}
+
+
+def _candidates(folder: str, written: str) -> list[str]:
+    """A part of the library may include any other, and the user's copy of each comes first."""
+    files = [posixpath.join(folder, written)]
+    if written.startswith("parts/"):
+        parts = folder if posixpath.basename(folder) == "parts" else posixpath.join(folder, "parts")
+        files += [posixpath.join(parts, each.name) for each in sorted(Path(parts).glob("*.dl"))]
+    return [posixpath.normpath(file) for file in files]
 
 
 def context(dataset=None, params=None, use=None):

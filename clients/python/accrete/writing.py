@@ -9,6 +9,7 @@ from numbers import Integral, Real
 from typing import Any, NamedTuple
 
 from .errors import InputError
+from .programs import Generated
 
 _RANGES = {"number": range(-(2**63), 2**63), "unsigned": range(2**64)}
 
@@ -27,7 +28,7 @@ class ProgramWriter:
 
     def text(self) -> str:
         """Nobody could act on a warning about the way that this program is written."""
-        return "\n".join(['.pragma "suppress-warnings" "*"', *self.statements])
+        return Generated("\n".join(['.pragma "suppress-warnings" "*"', *self.statements]))
 
     def add(self, *statements: str) -> None:
         self.statements += statements

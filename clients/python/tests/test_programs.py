@@ -1,5 +1,8 @@
 """Programs that include files, take parameters and use stored relations."""
 
+import os
+import subprocess
+
 import numpy as np
 import pytest
 
@@ -107,3 +110,23 @@ def test_a_comment_does_not_hide_an_included_file(cluster, tmp_path, between):
     (tmp_path / "components.dl").write_text(".decl mine(x: number) .output mine  mine(1).")
     (tmp_path / "main.dl").write_text(f'.include{between}"components.dl"')
     assert cluster.query(tmp_path / "main.dl")["mine"].tolist() == [(1,)]
+
+
+def test_an_id_is_not_rounded_to_a_float_parameter(cluster):
+    with pytest.raises(accrete.ProgramError, match="too many digits"):
+        cluster.query(echoing("float", 0), params={"p": 2**53 + 1})
+
+
+def test_a_copy_of_a_part_takes_the_place_of_the_librarys(cluster, tmp_path, monkeypatch):
+    (tmp_path / "parts").mkdir()
+    (tmp_path / "parts/catalogue.dl").write_text(".decl edited(x: number) edited(7).")
+    (tmp_path / "mine.dl").write_text('.include "parts/catalogue"\n?- edited(x).')
+    assert cluster.query(tmp_path / "mine.dl")["answer"].tolist() == [(7,)]
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "descendants.dl").write_text("This is not the library's.")
+    (tmp_path / "halo.facts").write_text("1\t-1\t0\t1.0\t1\n")
+    command = [os.environ["ACCRETE_COMMAND"], "check", "sublink-trees"]
+    subprocess.run(command, check=True, timeout=300)
+    cluster.load_files("unedited", "forests", folder=tmp_path)
+    assert len(cluster.dataset("unedited").main_branches([1])) == 1

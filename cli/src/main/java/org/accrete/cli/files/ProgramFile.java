@@ -46,9 +46,12 @@ public final class ProgramFile {
   private @Nullable Program program;
 
   public ProgramFile(ProgramText source) {
+    this(source, ProgramFile::contents);
+  }
+
+  private ProgramFile(ProgramText source, IncludedFiles files) {
     this(
-        new ProgramText(
-            source.name(), Linker.include(source.name(), source.text(), ProgramFile::contents)),
+        new ProgramText(source.name(), Linker.include(source.name(), source.text(), files)),
         LinkOptions.NONE,
         _ -> List.of());
   }
@@ -75,11 +78,15 @@ public final class ProgramFile {
   public static ProgramFile read(String name) {
     String problem = ": there is no such file, and no such program in the library.";
     String remedy = "\n  Check the path, or see `accrete rules`.";
-    return new ProgramFile(
-        contents(name)
-            .map(text -> new ProgramText(name, text))
-            .or(() -> RuleLibrary.find(name))
-            .orElseThrow(() -> CommandFailure.badInput(name + problem + remedy)));
+    return contents(name)
+        .map(text -> new ProgramFile(new ProgramText(name, text)))
+        .or(() -> inLibrary(name))
+        .orElseThrow(() -> CommandFailure.badInput(name + problem + remedy));
+  }
+
+  /** A program of the library, which includes no file of the user's. */
+  public static Optional<ProgramFile> inLibrary(String name) {
+    return RuleLibrary.find(name).map(source -> new ProgramFile(source, IncludedFiles.NONE));
   }
 
   /**

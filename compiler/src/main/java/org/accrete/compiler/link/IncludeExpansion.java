@@ -23,6 +23,8 @@ import org.accrete.core.query.Cancellation;
 final class IncludeExpansion {
   static final String LIBRARY = "<library>/";
 
+  private static final String PARTS = "parts/";
+
   private final IncludedFiles files;
   private final StringBuilder expanded = new StringBuilder();
 
@@ -45,11 +47,12 @@ final class IncludeExpansion {
     }
     IncludeExpansion expansion = new IncludeExpansion(files);
     expansion.included.push(new HashSet<>(Set.of(beside("", name))));
-    expansion.append(main, 0);
+    expansion.append(main, Optional.of(name), 0);
     return expansion.expanded.toString();
   }
 
-  private void append(SourceText source, int depth) {
+  /** {@code own} is the user's file that has led here, unless through a program of the library. */
+  private void append(SourceText source, Optional<String> own, int depth) {
     List<Token> tokens = Lexer.tokens(source);
     int copied = 0;
     for (int index = 0; index + 1 < tokens.size(); index++) {
@@ -63,7 +66,7 @@ final class IncludeExpansion {
         finished.add(token.span().position().file());
       } else if (token.is(".include") && path.kind() == Token.Kind.STRING) {
         copy(source, copied, token.span().start());
-        include(path, depth + 1);
+        include(path, own, depth + 1);
         copied = path.span().end();
       }
     }
@@ -79,9 +82,9 @@ final class IncludeExpansion {
     expanded.append(source.text(), from, to).append('\n');
   }
 
-  private void include(Token path, int depth) {
+  private void include(Token path, Optional<String> own, int depth) {
     Cancellation.check();
-    SourceText source = find(path);
+    SourceText source = find(path, own);
     if (depth > ProgramLimits.MAX_DEPTH
         || expanded.length() > ProgramLimits.MAX_EXPANDED_CHARACTERS) {
       throw path.span()
@@ -91,21 +94,36 @@ final class IncludeExpansion {
     }
     String name = source.position(0).file();
     if (!finished.contains(name) && included.element().add(name)) {
-      append(source, depth);
+      append(
+          source,
+          name.startsWith(LIBRARY)
+              ? own.filter(_ -> name.startsWith(LIBRARY + PARTS))
+              : Optional.of(name),
+          depth);
     }
   }
 
   /**
    * A file beside the including one comes before the library, except for the library's own files.
    */
-  private SourceText find(Token path) {
+  private SourceText find(Token path, Optional<String> own) {
     String includer = path.span().position().file();
     String sibling = beside(includer, path.text());
     return (includer.startsWith(LIBRARY)
             ? inLibrary(sibling.replace(LIBRARY, ""))
             : files.read(sibling).map(text -> new SourceText(sibling, text)))
+        .or(() -> own.flatMap(file -> copyOfPart(path.text(), file)))
         .or(() -> inLibrary(path.text()))
         .orElseThrow(() -> notFound(path, sibling));
+  }
+
+  /** In the folder {@code parts} that is beside the user's file, or holds it. */
+  private Optional<SourceText> copyOfPart(String path, String own) {
+    String part = LibrarySources.withoutEnding(path) + LibrarySources.ENDING;
+    String copy = beside(own.replaceFirst("(^|/)" + PARTS + "[^/]*$", "$1"), part);
+    return path.startsWith(PARTS) && !copy.equals(beside("", own))
+        ? files.read(copy).map(text -> new SourceText(copy, text))
+        : Optional.empty();
   }
 
   private static Optional<SourceText> inLibrary(String path) {

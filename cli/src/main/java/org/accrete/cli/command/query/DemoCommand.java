@@ -20,7 +20,6 @@ import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.rows.RowSource;
-import org.accrete.server.library.RuleLibrary;
 import org.accrete.workloads.GeneratorKind;
 import org.accrete.workloads.GeneratorSpec;
 import org.accrete.workloads.direct.DirectSolution;
@@ -81,7 +80,7 @@ public final class DemoCommand extends Subcommand {
       say(TextReports.datasets(List.of(universe)).indent(3));
 
       say("\n3. Which particles ended up in which galaxy? (`accrete rules lineage` shows how.)");
-      ProgramFile lineage = new ProgramFile(RuleLibrary.find("lineage").orElseThrow());
+      ProgramFile lineage = ProgramFile.inLibrary("lineage").orElseThrow();
       String query =
           client
               .submit(
