@@ -58,9 +58,10 @@ def identifier(name: str) -> str:
 
 def _declaration(table: Table) -> str:
     types: dict[str, str] = {}
+    given = {column["name"] for column in table.schema["columns"]}
     for at, column in enumerate(table.schema["columns"]):
         name = identifier(column["name"])
-        while name in types:
+        while name in types or (name in given and name != column["name"]):
             name += f"_{at}"
         types[name] = column["type"]
     return f".decl {table.name}({', '.join(f'{name}: {kind}' for name, kind in types.items())})"

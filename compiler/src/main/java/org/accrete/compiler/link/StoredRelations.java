@@ -292,11 +292,13 @@ final class StoredRelations {
         .collect(Collectors.joining(", ", ".decl " + name + "(", ")"));
   }
 
+  /** A name that a program can spell stays its own column's. */
   static List<String> columnsOf(RelationSchema schema) {
+    List<String> stored = schema.columns();
     Set<String> names = new LinkedHashSet<>();
     for (int index = 0; index < schema.arity(); index++) {
-      String column = identifier(schema.columns().get(index));
-      while (!names.add(column)) {
+      String column = identifier(stored.get(index));
+      while ((stored.contains(column) && !column.equals(stored.get(index))) || !names.add(column)) {
         column = column + "_" + index;
       }
     }

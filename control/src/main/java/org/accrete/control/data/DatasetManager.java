@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.compiler.link.Links;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.DatasetStatus;
@@ -198,6 +199,7 @@ public final class DatasetManager {
     }
     // Columns go by position, and may be called anything but what another of them is stored as.
     List<String> storedNames = stored.columns().stream().map(DatasetManager::plain).toList();
+    List<String> spelled = Links.columnsOf(stored);
     for (int column = 0; column < declared.arity(); column++) {
       String name = plain(declared.columns().get(column));
       int exact = stored.columns().indexOf(declared.columns().get(column));
@@ -207,7 +209,8 @@ public final class DatasetManager {
               : storedNames.get(column).equals(name) ? column : storedNames.indexOf(name);
       if (meant >= 0
           && meant != column
-          && !stored.columns().get(column).equals(declared.columns().get(column))) {
+          && !stored.columns().get(column).equals(declared.columns().get(column))
+          && !spelled.get(column).equals(declared.columns().get(column))) {
         throw Refusal.badRequest(
             "schema mismatch: data set %s has %s, but the program declares %s, with %s as column %d and not %d; put the columns in the stored order"
                 .formatted(
