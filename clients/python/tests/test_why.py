@@ -158,3 +158,24 @@ def test_the_console_explains_a_clicked_row_and_a_missing_one(browser, plain):
     browser.sees(".why pre", 'strlen("ab") > 3 is false')
     browser.type("[name=fact]", "answer(\n")
     browser.sees(".why .bad", "error")
+
+
+def test_a_weight_that_the_query_did_not_keep_is_not_cited(cluster, folder, tmp_path):
+    def run(*arguments):
+        command = [os.environ["ACCRETE_COMMAND"], *arguments, "--cluster", folder]
+        return subprocess.run(command, capture_output=True, text=True, timeout=300)
+
+    def submitted(*arguments):
+        return json.loads(run("query", "--json", *arguments).stdout)["id"]
+
+    (tmp_path / "edge.facts").write_text("1\t2\t5\n2\t3\t0.5\n")
+    for more in ([], ["--read", "default=7"]):
+        query = submitted("components", "-F", tmp_path, *more)
+        assert "edge(1, 2, _)  (input)" in run("why", query, "component(3, 1)").stdout
+        asked = run("why", query, "edge(1, 2, 5)")
+        assert (asked.returncode, "did not keep" in asked.stderr) == (2, True)
+    far = """.decl edge(a: number, b: number, w: number) .input edge(default=1)
+    .decl far(a: number) .output far far(x) :- edge(x, y, _), y > 2."""
+    assert "edge(1, 2, _)" in run("why", submitted("-e", far, "-F", tmp_path), "far(1)").stdout
+    query = submitted("components", "--fact", "edge(1, 2, 5)")
+    assert "edge(1, 2, 5)  (input)" in run("why", query, "component(2, 1)").stdout

@@ -185,9 +185,13 @@ public final class InputOptions {
         options.put(key, value);
       }
     });
-    return options.containsKey(DefaultColumn.OPTION) && !needsLastColumn.test(relation)
-        ? DefaultColumn.unread(options)
-        : options;
+    String own = directive.parameters().get(DefaultColumn.OPTION);
+    if (own == null || needsLastColumn.test(relation)) {
+      return options;
+    }
+    // By the program's own default, `why` can tell that the values were not kept.
+    options.put(DefaultColumn.OPTION, own);
+    return DefaultColumn.unread(options);
   }
 
   private static void requireInput(Program program, String relation) {

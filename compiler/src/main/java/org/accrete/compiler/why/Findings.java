@@ -27,6 +27,7 @@ final class Findings {
 
   private static final int HEAP_PER_CHARACTER = 8;
 
+  private final UnkeptColumns unkept;
   private final LongPredicate reserve;
   private final Function<String, List<List<Term.Value>>> outputs;
   private final Map<String, Map<List<Term>, List<Match>>> indexes = new HashMap<>();
@@ -54,8 +55,10 @@ final class Findings {
   /** {@code reserve} is as {@link WhyQuestion.Evaluator#reserve}. */
   Findings(
       RewrittenProgram program,
+      UnkeptColumns unkept,
       Function<String, List<List<Term.Value>>> outputs,
       LongPredicate reserve) {
+    this.unkept = unkept;
     this.outputs = outputs;
     this.reserve = reserve;
     arities = name -> program.original(name).arity();
@@ -93,7 +96,7 @@ final class Findings {
 
   /** A row of values, as a program writes it. */
   String text(Literal.Atom row) {
-    return new SourcePrinter(variable -> variable, arities).literal(row);
+    return new SourcePrinter(variable -> variable, arities).literal(unkept.hiddenIn(row));
   }
 
   /**
@@ -128,7 +131,8 @@ final class Findings {
           }
           return match.values.getOrDefault(variable, new Term.Variable(name, variable.type()));
         };
-    String line = new SourcePrinter(shown, arities).body(literals);
+    String line =
+        new SourcePrinter(shown, arities).body(literals.stream().map(unkept::hiddenIn).toList());
     reserveLine(line);
     return line;
   }

@@ -52,14 +52,16 @@ public final class WhyQuestion {
   private final Program program;
   private final Relation relation;
   private final Literal.Atom fact;
+  private final UnkeptColumns unkept;
 
   /**
    * Reads the fact, which may be of any relation that the program's answer depends on.
    *
+   * @param given the facts that came with the query
    * @throws ProgramError if the text is not a fact of the program
-   * @throws IllegalArgumentException if the answer does not depend on its relation
+   * @throws IllegalArgumentException if the answer does not depend on its relation, or on all of it
    */
-  public WhyQuestion(Program program, String text) {
+  public WhyQuestion(Program program, List<String> given, String text) {
     Fact parsed = Compiler.fact(asBodiesReadIt(program), text.strip().replaceFirst("\\.$", ""));
     this.program = program;
     relation = program.relation(parsed.relation());
@@ -67,6 +69,12 @@ public final class WhyQuestion {
     if (!program.neededRelations().contains(relation.name())) {
       throw new IllegalArgumentException(
           "the query did not compute %s, since no output depends on it".formatted(relation.name()));
+    }
+    unkept = UnkeptColumns.of(program, given);
+    if (unkept.relations().contains(relation.name())) {
+      throw new IllegalArgumentException(
+          "the query did not keep the %s of %s, since no rule reads it; ask about a derived row, or load the input into a data set"
+              .formatted(relation.columns().getLast().name(), relation.name()));
     }
   }
 
@@ -109,7 +117,7 @@ public final class WhyQuestion {
   private Findings run(RewrittenProgram rewritten, Evaluator evaluator) {
     return evaluator
         .evaluate(rewritten.text(), rewritten.given(), rewritten.goalOf(fact))
-        .map(outputs -> new Findings(rewritten, outputs, evaluator::reserve))
+        .map(outputs -> new Findings(rewritten, unkept, outputs, evaluator::reserve))
         .orElseThrow(Findings.TooLarge::new);
   }
 

@@ -100,6 +100,7 @@ final class WhyRoute {
             () ->
                 new WhyQuestion(
                     compiler.programs().compile(original.programName(), original.program()),
+                    original.invocation().facts(),
                     asked.fact()));
     try {
       Reruns reruns = new Reruns(request, origin, query, original);

@@ -355,11 +355,12 @@ cost(3, c / 2) :- cost(3, c).
 
   private static Explanation explain(
       Program program, Map<String, List<List<Value>>> inputs, String fact, Random random) {
-    return new WhyQuestion(program, fact).answer(new Interpreter(inputs, random, Long.MAX_VALUE));
+    return new WhyQuestion(program, List.of(), fact)
+        .answer(new Interpreter(inputs, random, Long.MAX_VALUE));
   }
 
   private static Explanation explainInAMegabyte(String text, String fact) {
-    return new WhyQuestion(Compiler.compile(Example.FILE, text), fact)
+    return new WhyQuestion(Compiler.compile(Example.FILE, text), List.of(), fact)
         .answer(new Interpreter(Map.of(), new Random(1), 1 << 20));
   }
 
