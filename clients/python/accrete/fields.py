@@ -58,6 +58,8 @@ class Field(NamedTuple):
     key: list[Term]
     shown_key: list[Term]
     values: dict[str, Term]
+    #: The key's snapshot, if that may be an event's, such as a galaxy's infall, and not the halo's.
+    doubtful: Term | None = None
 
     def atom(self) -> str:
         return atom(self.relation, *self.key, *self.values.values())
@@ -72,8 +74,14 @@ def find_field(
     dataset, schema = catalogue.find("scale" if is_redshift else relation, list(columns))
     stored = writer.stored(dataset, schema)
     key = _key(schema, columns)
+    joins_snapshot = columns.get("snapshot") in key
+    if relation == "catalogue" and "simulated" in schema["origin"]:
+        # Its ids name their snapshots, whatever the rows mean by theirs.
+        key = key[:1]
     rest = {each["name"]: writer.variable(each["type"]) for each in schema["columns"][len(key) :]}
     terms: list[Term | str] = [*key, *rest.values()]
+    if joins_snapshot and part != "snapshot":
+        rest.pop("snapshot", None)
     tests = ""
     if is_redshift:
         values = {name: writer.variable("float")}
@@ -91,7 +99,12 @@ def find_field(
     else:
         values = {f"{relation}_{each}": rest[each] for each in ([part] if part else rest)}
     types = [term.type for term in (*key, *values.values())]
-    field = Field(identifier(name), writer.relation("field", types), key, key, values)
+    takes_galaxy_for_halo = any(
+        (column["name"] == "galaxy") != (term == columns.get("galaxy"))
+        for column, term in zip(schema["columns"], key)
+    )
+    doubtful = columns.get("snapshot") if takes_galaxy_for_halo else None
+    field = Field(identifier(name), writer.relation("field", types), key, key, values, doubtful)
     writer.add(f"{field.atom()} :- {atom(stored, *terms)}{tests}.")
     if any(columns.get(each) in key for each in _KEYS["halo"]):
         return field

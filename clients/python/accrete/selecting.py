@@ -96,7 +96,18 @@ class Selection:
         return self._added[name]
 
     def _field(self, name: str) -> Field:
-        return find_field(self._writer, self._catalogue, self.columns, name)
+        field = find_field(self._writer, self._catalogue, self.columns, name)
+        if field.doubtful in field.key:
+            ids = ["_" if term == field.doubtful else term for term in field.key]
+            blanks = "_" * len(field.values)
+            self._writer.add(
+                f'.error "{_whose(field)} has {field.name} only at another snapshot, so the two'
+                " snapshot columns may mean different things. To join on the id alone, rename"
+                f' one. To join on both, give the id columns one name" :- {self.rows},'
+                f" {atom(field.relation, *ids, *blanks)},"
+                f" !{atom(field.relation, *field.key, *blanks)}."
+            )
+        return field
 
     def _left_join(self, field: Field, fill: object) -> list[Column]:
         """A float that is missing is flagged, since the cluster has no NaN."""

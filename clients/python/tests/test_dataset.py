@@ -226,3 +226,31 @@ def test_a_central_whose_host_is_minus_one_has_its_groups_field(cluster):
     assert sorted(box.rows("halo", where="M200 > 1")["id"]) == [1, 2]
     found = box.rows("halo", ["id", "M200"], fill={"M200": 0.0}, order_by="id")
     assert found["M200"].tolist() == [9.0, 9.0, 0.0]
+
+
+@pytest.mark.parametrize("names", [("a b", "a_b"), ("a_b", "a b"), ("a b", "ab"), ("é", "_", "è")])
+def test_columns_that_a_program_spells_alike_read_back(cluster, names, tmp_path):
+    row = tuple(range(len(names)))
+    given = {"alike": named(names, [row])}
+    cluster.load(tmp_path.name, given)
+    question = f"?- alike({', '.join(f'v{at}' for at in row)})."
+    assert cluster.query(question, tmp_path.name)["answer"].tolist() == [row]
+    assert cluster.dataset(tmp_path.name).rows("alike").array().tolist() == [row]
+    if "a_b" in names:
+        for source in ({"dataset": tmp_path.name}, {"facts": given}):
+            answer = cluster.query("?- alike(a_b: x).", **source)
+            assert answer["answer"].tolist() == [(names.index("a_b"),)]
+
+
+def test_a_galaxys_field_is_not_looked_up_at_another_snapshot(cluster):
+    relations = {
+        "infall": {"galaxy": [1, 2], "snapshot": [0, 2]},
+        "sizes": {"halo": [1, 2], "snapshot": [2, 2], "radius": [8.0, 5.0]},
+        "spins": {"snapshot": [2, 2], "id": [1, 2], "spin": [0.1, 0.2]},
+    }
+    cluster.load("fallen", relations)
+    fallen = cluster.dataset("fallen")
+    assert fallen.rows("infall", ["sizes"], where="galaxy == 2")["sizes"].tolist() == [5.0]
+    for asked in ({"columns": ["sizes"]}, {"where": "sizes > 0"}, {"columns": ["spins"]}):
+        with pytest.raises(accrete.QueryFailed, match="only at another snapshot"):
+            fallen.rows("infall", **asked)

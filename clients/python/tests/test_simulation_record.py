@@ -142,3 +142,17 @@ def test_a_snapshot_with_no_haloes_still_counts(cluster, run):
     assert len(cluster.query("lineage", name, GALAXY)["ancestor"]) == 1
     links = cluster.query("sublink-trees", name)["halo"]
     assert set(links[links["snapshot"] == 20]["descendant"].tolist()) == {-1}
+
+
+def test_the_catalogue_is_joined_by_halo_alone(cluster, run):
+    folder, name = run
+    cluster.load_simulation(name, folder, snapshots=(22, 23))
+    cluster.load(name, {"infall": {**GALAXY, "snapshot": [7]}})
+    rows = cluster.dataset(name).rows("infall", ["catalogue.mass", "catalogue.snapshot"])
+    assert rows.array().tolist() == [(1500.0, 23)]
+    members = cluster.dataset(name).rows("member", ["catalogue"], limit=1)
+    assert members.array().dtype.names == (
+        "catalogue_particles",
+        "catalogue_mass",
+        "catalogue_host",
+    )
