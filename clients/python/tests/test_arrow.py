@@ -120,3 +120,23 @@ def test_times_of_separate_files_must_have_one_unit(cluster, allowed):
         with pytest.raises(accrete.InputError, match="millis, and others in nanos"):
             load(dataset, "ns", append=True)
     load("times", "ns", replace=True)
+
+
+@pytest.mark.parametrize("kind", ["number", "float"])
+def test_times_must_fit_a_column_that_has_no_recorded_unit(cluster, allowed, kind):
+    """Plain integers record no more than an earlier release did of times."""
+    from pyarrow import parquet
+
+    name, seconds = "untimed-" + kind, 1_700_000_000
+    schema = f'.decl r(t: {kind}) .input r(filename="{name}.parquet")'
+    cluster.load(name, {"r": [-1, seconds * 10**3, seconds * 10**3 + 1]}, schema=schema)
+
+    def append(unit, value):
+        times = pyarrow.array([value], pyarrow.timestamp(unit))
+        parquet.write_table(pyarrow.table({"t": times}), allowed / f"{name}.parquet")
+        return cluster.load_on_nodes(name, schema, allowed, append=True)
+
+    with pytest.raises(accrete.InputError, match="no recorded unit.*not to be in micros"):
+        append("us", seconds * 10**6)
+    (stored,) = append("ms", seconds * 10**3 // 4)["relations"]
+    assert (stored["loaded_rows"], stored["columns"][0]["time_unit"]) == (4, "millis")

@@ -290,6 +290,10 @@ public final class DatasetManager {
                   .orElse(origin),
               restored.isPresent()));
     }
+    state
+        .find(DatasetEntry.class, request.dataset())
+        .ifPresent(
+            found -> additions.forEach(each -> UnrecordedTimeUnits.check(state, found, each)));
     return additions;
   }
 
