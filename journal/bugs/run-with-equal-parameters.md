@@ -18,7 +18,19 @@ We first drew pairs from as few as 32 particles, and a tester had a sound append
 
 **Cost.** The record grows by up to 2 KB. Planning reads particle ids until it has found the pairs, and at most 2^28 rows of each of two snapshots. That was not timed on a large run.
 
-**Still open.** Nothing is shown for a snapshot that is earlier than the latest loaded one, since haloes come apart backwards in time. Nor is it for the first append after an upgrade or after the latest snapshot was dropped or replaced,
-for a snapshot with hardly any haloes, or for a run so large that the search meets few of the pairs. Two runs from the same initial conditions have nearly the same haloes, and pass. The `--types` that are stated for a data set with no record are believed.
+**Second fix.** The tracers show nothing for an earlier snapshot, for a run with hardly any haloes or a very large one, or after an upgrade, and two runs from the same initial conditions pass. Each such append was taken on trust.
+Now an append needs a sign that it is of the run (`SameRunCheck`). Any one of these will do:
 
-**Tests.** `SimulationSurveyTest.anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt`, which has the earlier snapshot as an expected failure, and `aRealRunIsRecognisedAcrossAnyGap`.
+- Its folder has a loaded snapshot, unchanged.
+- Its snapshots are later, and lie in the folder of an earlier load. This is the daily append, even if the run deletes its snapshots or is restarted with other parameters.
+- Its snapshots are later, the tracers stay together, and every parameter and build option is as before. This covers snapshots that are staged in a new folder each day.
+- The user says `--same-run`. That overrides no evidence of another run.
+
+The table's first two options were each too strict as a refusal, and serve well as signs.
+
+**Its cost.** The record has two digests for each of up to 16 sources. `--same-run` is needed for earlier snapshots in a folder that has none of the loaded ones. It is also needed once after an upgrade, if every loaded snapshot has been deleted.
+
+**What no reader can notice.** A second run is written into the first one's folder, every snapshot up to the latest loaded one is deleted from both, and the tracers cannot tell them apart. Its files are then those of a sound daily append.
+The `--types` that are stated for a data set with no record are believed.
+
+**Tests.** In `SimulationSurveyTest`, those from `anotherRunWithEqualParametersIsRefusedThoughNoLoadedSnapshotIsBesideIt` on, and `test_an_append_that_its_files_cannot_vouch_for_needs_a_word`. `soIsAnotherRunWithFewParticles` is the expected failure.

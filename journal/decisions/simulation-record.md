@@ -33,7 +33,7 @@ Whether `Sizes` counts attached gas and stars could not be tried, since the real
 
 ## What is still taken on trust
 
-- Two runs with the same parameters, if the folder holds none of the loaded snapshots.
+- A second run in the first one's folder, [if nothing else is left to compare](../bugs/run-with-equal-parameters.md).
 - A rewrite that changes only rows outside the samples, or only datasets that are compressed in pieces of more than about a megabyte.
 - The types that a user states for an older data set.
 

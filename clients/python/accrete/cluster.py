@@ -214,6 +214,7 @@ class Cluster:
         fields=None,
         append=False,
         replace=False,
+        same_run=False,
         progress=None,
     ):
         """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
@@ -221,8 +222,9 @@ class Cluster:
         `snapshots` is one number, a pair (first, last) with both included, a range, or text such as
         "0-52,54". `types` lists the particle types, and `fields` further fields, such as
         ["Group/*", "PartType1/Coordinates"]. With `append`, snapshots that the data set has
-        already are left out, and with `replace` they are replaced. The nodes read the folder if
-        they may, and otherwise this machine does.
+        already are left out, and with `replace` they are replaced. `same_run` states that they are
+        of the data set's run, should their files not show it. The nodes read the folder if they
+        may, and otherwise this machine does.
         """
         existing = self._find(dataset) if append or replace else None
         stored = existing["relations"] if existing else []
@@ -235,6 +237,7 @@ class Cluster:
             "stored_relations": {each["name"]: each["loaded_rows"] for each in stored},
             "types": [] if types is None else selections.particle_types(types),
             "fields": fields.split(",") if isinstance(fields, str) else list(fields or []),
+            "same_run": same_run,
             "replace": replace,
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:
@@ -245,6 +248,7 @@ class Cluster:
             snapshots=source["snapshots"],
             types=source["types"],
             fields=source["fields"],
+            same_run=same_run,
             append=append,
             replace=replace,
         )

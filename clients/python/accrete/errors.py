@@ -8,6 +8,7 @@ _KEYWORDS = {
     "--fact": "facts=",
     "--append": "append=True",
     "--replace": "replace=True",
+    "--same-run": "same_run=True",
     "--save-as": "save_as=",
     "--dataset": "dataset=",
     "--param": "params=",

@@ -156,3 +156,17 @@ def test_the_catalogue_is_joined_by_halo_alone(cluster, run):
         "catalogue_mass",
         "catalogue_host",
     )
+
+
+def test_an_append_that_its_files_cannot_vouch_for_needs_a_word(cluster, place):
+    folder, name = place
+    cluster.load_simulation(name, folder, snapshots=(21, 22))
+    for loaded in list(folder.glob("*_02[12]")):
+        shutil.rmtree(loaded)
+    assert numbers(cluster.load_simulation(name, folder, snapshots=23, append=True)) == [21, 22, 23]
+    for loaded in list(folder.glob("*_023")):
+        shutil.rmtree(loaded)
+    with pytest.raises(accrete.InputError, match="(?s)may be from another run.*same_run=True"):
+        cluster.load_simulation(name, folder, snapshots=20, append=True)
+    stated = cluster.load_simulation(name, folder, snapshots=20, append=True, same_run=True)
+    assert numbers(stated) == [20, 21, 22, 23]

@@ -308,6 +308,7 @@ paths:
                 recorded: &simulation {$ref: "#/components/schemas/Simulation"}
                 scale_factors: {type: object, additionalProperties: {type: number}, description: "By snapshot, for a data set that has no record. With types, the source gives it one even if no snapshot is new"}
                 replace: {type: boolean, description: The chosen snapshots are read even if they are recorded}
+                same_run: {type: boolean, description: "States that they are of the recorded run, should the files not show it"}
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
                 stored_relations: {type: object, additionalProperties: {type: integer}, description: "The relations that the simulation gave that data set, with their loaded_rows. The source then has no others and is refused if it lacks one"}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
@@ -695,6 +696,7 @@ components:
         subhaloes: {type: boolean, description: False for friends-of-friends groups}
         parameters: {type: object, additionalProperties: *string}
         tracers: {type: array, items: {type: object}, description: "Particles by which later snapshots are recognised. Pass them on unchanged"}
+        sources: {type: array, items: {type: object}, description: "Digests of the folders and settings of its loads. Pass them on unchanged"}
         snapshots: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}
     SnapshotHeader:
       type: object

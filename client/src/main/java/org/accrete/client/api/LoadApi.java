@@ -140,6 +140,7 @@ public record LoadApi(String id) {
    * @param types the particle types
    * @param fields patterns such as {@code Group/*}; if there are none, those that are recorded
    * @param replace whether the chosen snapshots are read even if they are recorded
+   * @param sameRun states that they are of the recorded run, should the files not show it
    */
   public record Simulation(
       String folder,
@@ -153,7 +154,8 @@ public record LoadApi(String id) {
       @Nullable List<Integer> types,
       @Nullable List<String> fields,
       @Nullable Boolean compareEveryByte,
-      @Nullable Boolean replace) {
+      @Nullable Boolean replace,
+      @Nullable Boolean sameRun) {
     public Simulation comparingEveryByte() {
       return new Simulation(
           folder,
@@ -167,7 +169,8 @@ public record LoadApi(String id) {
           types,
           fields,
           true,
-          replace);
+          replace,
+          sameRun);
     }
 
     /** With {@code replace}, as if the data set had none of the chosen snapshots. */
@@ -189,7 +192,8 @@ public record LoadApi(String id) {
           types,
           fields,
           compareEveryByte,
-          false);
+          false,
+          sameRun);
     }
 
     /** The snapshots that are chosen, whether they are skipped or not. */

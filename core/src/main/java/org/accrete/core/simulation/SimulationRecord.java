@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshots in order
  * @param fields the patterns that chose further fields; absent from the JSON of older backups
  * @param tracers those of its latest snapshot that had any; likewise
+ * @param sources those of its latest loads, each once; likewise
  */
 public record SimulationRecord(
     @Tag(1) String code,
@@ -33,19 +34,23 @@ public record SimulationRecord(
     @Tag(5) Map<String, String> parameters,
     @Tag(6) List<SnapshotHeader> snapshots,
     @Tag(7) @Nullable List<String> fields,
-    @Tag(8) @Nullable List<Tracers> tracers) {
+    @Tag(8) @Nullable List<Tracers> tracers,
+    @Tag(9) @Nullable List<RunSource> sources) {
 
   /** The remedy for a snapshot of another run. */
   public static final String OTHER_RUN =
       "Load another run into a data set of its own. If this one has changed, drop the data set and"
           + " load all of its snapshots again.";
 
+  private static final int MOST_SOURCES = 16;
+
   public SimulationRecord {
     fields = fields == null ? List.of() : fields;
     tracers = tracers == null ? List.of() : tracers;
+    sources = sources == null ? List.of() : sources;
   }
 
-  /** A record with no tracers. */
+  /** A record with no tracers or sources. */
   public SimulationRecord(
       String code,
       double boxSize,
@@ -54,7 +59,7 @@ public record SimulationRecord(
       Map<String, String> parameters,
       List<SnapshotHeader> snapshots,
       List<String> fields) {
-    this(code, boxSize, types, subhaloes, parameters, snapshots, fields, List.of());
+    this(code, boxSize, types, subhaloes, parameters, snapshots, fields, List.of(), List.of());
   }
 
   @Override
@@ -67,7 +72,20 @@ public record SimulationRecord(
     List<Tracers> latest =
         candidates.max(Comparator.comparingInt(Tracers::snapshot)).stream().toList();
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, snapshots, fields, latest);
+        code, boxSize, types, subhaloes, parameters, snapshots, fields, latest, sources);
+  }
+
+  @Override
+  public List<RunSource> sources() {
+    return Objects.requireNonNull(sources);
+  }
+
+  /** The same, with the last few of these as its sources. */
+  public SimulationRecord from(Stream<RunSource> all) {
+    List<RunSource> last =
+        all.toList().reversed().stream().distinct().limit(MOST_SOURCES).toList().reversed();
+    return new SimulationRecord(
+        code, boxSize, types, subhaloes, parameters, snapshots, fields, tracers, last);
   }
 
   @Override
@@ -113,13 +131,14 @@ public record SimulationRecord(
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields, tracers);
+        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields, tracers, sources);
   }
 
   public SimulationRecord without(Collection<Integer> dropped) {
     Set<Integer> numbers = Set.copyOf(dropped);
     return with(snapshots.stream().filter(each -> !numbers.contains(each.number())).toList())
-        .tracing(tracers().stream().filter(each -> !numbers.contains(each.snapshot())));
+        .tracing(tracers().stream().filter(each -> !numbers.contains(each.snapshot())))
+        .from(numbers.containsAll(numbers()) ? Stream.empty() : sources().stream());
   }
 
   public List<Integer> numbers() {
@@ -159,7 +178,10 @@ public record SimulationRecord(
     return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder, fields())
         .tracing(
             Stream.concat(
-                tracers().stream(), others.stream().flatMap(other -> other.tracers().stream())));
+                tracers().stream(), others.stream().flatMap(other -> other.tracers().stream())))
+        .from(
+            Stream.concat(
+                sources().stream(), others.stream().flatMap(other -> other.sources().stream())));
   }
 
   InputError otherRun(String what, Object own, Object theirs) {

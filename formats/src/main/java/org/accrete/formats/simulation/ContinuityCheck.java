@@ -38,13 +38,16 @@ final class ContinuityCheck {
             loaded.isPresent() ? follow(loaded.get(), later, isVouchedFor) : within(later)));
   }
 
+  /** Whether the later snapshot's haloes are seen to descend from the tracers'. */
+  static boolean holds(Tracers earlier, SnapshotFiles later) {
+    return between(earlier, later) == Tracers.Continuity.HELD;
+  }
+
   private static Tracers.Continuity follow(
       Tracers loaded, List<SnapshotFiles> later, boolean isVouchedFor) {
     Tracers.Continuity shown = loaded.continuity();
     if (shown == Tracers.Continuity.BROKEN) {
-      return between(loaded, later.getFirst()) == Tracers.Continuity.HELD
-          ? Tracers.Continuity.HELD
-          : shown;
+      return holds(loaded, later.getFirst()) ? Tracers.Continuity.HELD : shown;
     }
     for (SnapshotFiles next : Stream.of(later.getFirst(), later.getLast()).distinct().toList()) {
       Tracers.Continuity found = between(loaded, next);

@@ -13,6 +13,7 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.simulation.FieldPattern;
+import org.accrete.core.simulation.RunSource;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
@@ -29,12 +30,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recorded the data set's record, if it has one and that is known
  * @param scaleFactors those of its snapshots, if it has no record
+ * @param isSameRun whether the user says that the new snapshots are of the recorded run
  */
 public record SimulationSurvey(
     Path folder,
     SnapshotSelection selection,
     Optional<SimulationRecord> recorded,
-    Map<Integer, Double> scaleFactors) {
+    Map<Integer, Double> scaleFactors,
+    boolean isSameRun) {
 
   /** A survey from a request, in which whatever is left out is unknown or selects everything. */
   public static SimulationSurvey of(
@@ -54,7 +57,14 @@ public record SimulationSurvey(
             requireNonNullElse(types, List.of()),
             patterns.isEmpty() && recorded != null ? recorded.fields() : patterns),
         Optional.ofNullable(recorded),
-        requireNonNullElse(scaleFactors, Map.of()));
+        requireNonNullElse(scaleFactors, Map.of()),
+        false);
+  }
+
+  /** The same, with the user's word that the snapshots are of the recorded run, if it is given. */
+  public SimulationSurvey statingSameRun(@Nullable Boolean stated) {
+    return new SimulationSurvey(
+        folder, selection, recorded, scaleFactors, Boolean.TRUE.equals(stated));
   }
 
   /** What a load brings if it only gives a data set its record. */
@@ -118,15 +128,30 @@ public record SimulationSurvey(
                 .toList());
     recorded.ifPresent(load::extend);
     boolean statesTypes = !scaleFactors.isEmpty() && !selection.types().isEmpty();
+    InputVersions versions = new InputVersions(List.of(), opener);
     Optional<Tracers> tracers =
         ContinuityCheck.run(
             recorded.flatMap(known -> known.tracers().stream().findFirst()),
             snapshots,
             !skipped.isEmpty(),
-            new InputVersions(List.of(), opener));
+            versions);
+    Optional<RunSource> source = versions.call(() -> sourceOf(snapshots, !skipped.isEmpty()));
     return added.isEmpty() && !statesTypes
         ? Optional.empty()
-        : Optional.of(new SimulationLoad(load.added().tracing(tracers.stream()), load.skipped()));
+        : Optional.of(
+            new SimulationLoad(
+                load.added().tracing(tracers.stream()).from(source.stream()), load.skipped()));
+  }
+
+  private Optional<RunSource> sourceOf(List<SnapshotFiles> added, boolean hasLoadedSnapshot) {
+    if (added.isEmpty()) {
+      return Optional.empty();
+    }
+    RunSource source = SameRunCheck.sourceOf(folder, added.getLast());
+    if (!hasLoadedSnapshot && !isSameRun) {
+      recorded.ifPresent(run -> SameRunCheck.run(run, added.getFirst(), source));
+    }
+    return Optional.of(source);
   }
 
   /**

@@ -137,12 +137,67 @@ class SimulationSurveyTest {
     assertRefused("another run", () -> append(loaded));
     folder = folder.resolveSibling("earlier");
     new ToySimulation(folder, code, 0, 1).withScatteredIds().add(0, 70, 20);
-    ExpectedFailure.of(
-        "run-with-equal-parameters.md",
-        "nothing was thrown",
-        () -> assertRefused("another run", () -> append(loaded)));
+    assertRefused("another run: it comes before", () -> append(loaded));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soIsARunFromTheSameInitialConditions(Code code) throws IOException {
+    new ToySimulation(folder, code, 0, 1).with("Parameters/Wind", 1).add(0, 70, 20);
+    new ToySimulation(folder, code, 0, 1).with("Parameters/Wind", 1).add(1, 80, 20);
+    SimulationRecord loaded = read("0-1");
+    folder = folder.resolve("elsewhere");
+    new ToySimulation(folder, code, 0, 1).with("Parameters/Wind", 1).add(2, 90, 20);
+    assertEquals(List.of(0, 1, 2), numbers(append(loaded).orElseThrow()));
+    new ToySimulation(folder, code, 0, 1).with("Parameters/Wind", 2).add(2, 90, 20);
+    assertRefused("other parameters", () -> append(loaded));
+    assertEquals(List.of(0, 1, 2), numbers(append(loaded, true).orElseThrow()));
+    new ToySimulation(folder, code, 0, 1).withScatteredIds().add(2, 90, 20);
+    assertRefused("scattered", () -> append(loaded, true));
+  }
+
+  @Test
+  void soIsOneInAnotherFolderWhoseHaloesAreTooFewToTell() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9);
+    SimulationRecord loaded = read("0-1");
+    folder = folder.resolve("elsewhere");
+    new ToySimulation(folder, Code.AREPO, 0, 2).add(2, 9, 9);
+    assertRefused("cannot be matched", () -> append(loaded));
+    SimulationRecord stated = append(loaded, true).orElseThrow();
+    Files.delete(folder.resolve("snap_002.hdf5"));
+    new ToySimulation(folder, Code.AREPO, 0, 2).add(3, 9, 9);
+    assertEquals(List.of(0, 1, 2, 3), numbers(append(stated).orElseThrow()));
+  }
+
+  @Test
+  void soIsOneThatBeginsAgainInTheEmptiedFolder() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(5, 80, 20);
+    SimulationRecord loaded = read("5");
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 80, 20);
+    assertEquals(List.of(0, 5), numbers(append(loaded).orElseThrow()));
+    Files.delete(folder.resolve("snap_005.hdf5"));
+    assertRefused("it comes before", () -> append(loaded));
+  }
+
+  @Test
+  void aRunThatDeletesItsSnapshotsAndChangesItsParametersNeedsNoWord() throws IOException {
+    new ToySimulation(folder.resolve("output"), Code.AREPO, 0, 1).add(0, 9, 9);
+    SimulationRecord loaded = read("0");
+    folder = folder.resolve("output");
+    Files.delete(folder.resolve("snap_000.hdf5"));
+    new ToySimulation(folder, Code.AREPO, 0, 1).with("Parameters/TimeLimitCPU", 60).add(1, 9, 9);
+    assertEquals(List.of(0, 1), numbers(append(loaded).orElseThrow()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gadget4/output", "swift"})
+  void aRealRunKeepsItsSettings(String name) {
+    Path run = realRun(name);
+    List<SnapshotFiles> all = SimulationFolder.find(run, SnapshotSelection.ALL, _ -> {});
+    assertEquals(1, all.stream().map(each -> SameRunCheck.sourceOf(run, each)).distinct().count());
+  }
+
+  /** These files could be those of the daily append of a run that has hardly any haloes. */
   @Test
   void soIsAnotherRunWithFewParticles() throws IOException {
     new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9);
@@ -180,8 +235,7 @@ class SimulationSurveyTest {
   @ParameterizedTest
   @CsvSource({"gadget4/output, 24", "swift, 8"})
   void aRealRunIsRecognisedAcrossAnyGap(String name, int snapshots) {
-    Path run = Path.of(System.getenv().getOrDefault("ACCRETE_TEST_DATA", "/nonexistent"), name);
-    Assumptions.assumeTrue(Files.isDirectory(run), "needs " + name + " in ACCRETE_TEST_DATA");
+    Path run = realRun(name);
     List<GroupedParticles> all =
         SimulationFolder.find(run, SnapshotSelection.ALL, _ -> {}).stream()
             .map(SnapshotFiles::groupedParticles)
@@ -219,6 +273,12 @@ class SimulationSurveyTest {
     assertRefused("another run", () -> append(loaded));
   }
 
+  private static Path realRun(String name) {
+    Path run = Path.of(System.getenv().getOrDefault("ACCRETE_TEST_DATA", "/nonexistent"), name);
+    Assumptions.assumeTrue(Files.isDirectory(run), "needs " + name + " in ACCRETE_TEST_DATA");
+    return run;
+  }
+
   /** Reads every row, and returns the record. */
   private SimulationRecord read(String snapshots) {
     SimulationSurvey.Rows rows =
@@ -230,7 +290,12 @@ class SimulationSurveyTest {
   }
 
   private Optional<SimulationRecord> append(SimulationRecord loaded) {
+    return append(loaded, false);
+  }
+
+  private Optional<SimulationRecord> append(SimulationRecord loaded, boolean isSameRun) {
     return SimulationSurvey.of(folder, SnapshotList.ALL, null, null, numbers(loaded), loaded, null)
+        .statingSameRun(isSameRun)
         .open(Optional.empty())
         .map(rows -> rows.simulation().extend(loaded));
   }

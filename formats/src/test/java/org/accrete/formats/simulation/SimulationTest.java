@@ -440,7 +440,7 @@ class SimulationTest {
   }
 
   private static SimulationSurvey surveyOf(Path run, SnapshotSelection selection) {
-    return new SimulationSurvey(run, selection, Optional.empty(), Map.of());
+    return new SimulationSurvey(run, selection, Optional.empty(), Map.of(), false);
   }
 
   /** The relations that have rows. No row may come twice. */

@@ -81,13 +81,14 @@ final class LoadTaskPlanner {
     String folder = allowed.check(Path.of(simulation.folder())).toString();
     SimulationSurvey survey =
         SimulationSurvey.of(
-            Path.of(folder),
-            simulation.chosen(),
-            simulation.types(),
-            simulation.fields(),
-            simulation.skipSnapshots(),
-            simulation.recorded(),
-            simulation.scaleFactors());
+                Path.of(folder),
+                simulation.chosen(),
+                simulation.types(),
+                simulation.fields(),
+                simulation.skipSnapshots(),
+                simulation.recorded(),
+                simulation.scaleFactors())
+            .statingSameRun(simulation.sameRun());
     SnapshotSelection selection = survey.selection();
     List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
     List<Origin> origins =

@@ -197,6 +197,7 @@ class OmittedRowsTest {
                 null,
                 null,
                 null,
+                null,
                 null))
         .tasks();
   }

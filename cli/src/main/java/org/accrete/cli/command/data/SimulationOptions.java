@@ -51,10 +51,16 @@ final class SimulationOptions {
           "Also load these fields of the simulation, such as 'Group/*,PartType1/Coordinates'.")
   private List<String> fields = new ArrayList<>();
 
+  @Option(
+      names = "--same-run",
+      description =
+          "The snapshots are of the data set's run. Needed only if their files cannot show that.")
+  private boolean sameRun;
+
   boolean given() {
-    if (folder == null && (snapshots != null || !types.isEmpty() || !fields.isEmpty())) {
+    if (folder == null && (sameRun || snapshots != null || !types.isEmpty() || !fields.isEmpty())) {
       throw CommandFailure.badInput(
-          "--fields, --snapshots and --types go with --simulation FOLDER.");
+          "--same-run, --fields, --snapshots and --types go with --simulation FOLDER.");
     }
     return folder != null;
   }
@@ -84,7 +90,8 @@ final class SimulationOptions {
             types,
             fields,
             null,
-            replace)
+            replace,
+            sameRun)
         .withoutReplaced();
   }
 
@@ -112,6 +119,7 @@ final class SimulationOptions {
             request.skipSnapshots(),
             request.recorded(),
             request.scaleFactors())
+        .statingSameRun(request.sameRun())
         .open(request.appendedTo())
         .map(rows -> loader.upload(rows.sources(), Optional.of(rows.simulation())));
   }
