@@ -40,11 +40,19 @@ final class UnneededInputs {
             .filter(relation -> relation.mark().improves())
             .map(Relation::name)
             .collect(Collectors.toSet());
-    Set<String> needed = needed(program);
+    Set<String> needed =
+        new HashSet<>(program.neededBy(program.outputs().stream().map(Relation::name).toList()));
+    needed.addAll(kept);
+    needed.addAll(program.describedBy(needed));
     program.inputs().stream()
         .map(Relation::name)
-        .filter(input -> !needed.contains(input) && !kept.contains(input))
+        .filter(input -> !needed.contains(input))
         .forEach(incomplete::add);
+    program.relations().stream()
+        .filter(relation ->
+            relation.inputs().stream()
+                .anyMatch(input -> input.snapshotsOf().filter(incomplete::contains).isPresent()))
+        .forEach(relation -> incomplete.add(relation.name()));
     program.strata().forEach(this::chooseRules);
   }
 
@@ -77,17 +85,6 @@ final class UnneededInputs {
         program.parameters(),
         program.disabledPasses(),
         program.warnings());
-  }
-
-  private static Set<String> needed(Program program) {
-    Set<String> needed = new HashSet<>();
-    program.outputs().forEach(output -> needed.add(output.name()));
-    for (Stratum stratum : program.strata().reversed()) {
-      if (stratum.relations().stream().anyMatch(needed::contains)) {
-        stratum.rules().stream().flatMap(UnneededInputs::reads).forEach(needed::add);
-      }
-    }
-    return needed;
   }
 
   /** The strata that this one reads have been seen. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.accrete.core.columns.Type;
 
 /**
@@ -79,6 +80,15 @@ public record Program(
       }
     }
     return needed;
+  }
+
+  /** The relations that these name in {@code snapshots_of}. They must be found, if not read. */
+  public Set<String> describedBy(Set<String> inputs) {
+    return relations.stream()
+        .filter(relation -> inputs.contains(relation.name()))
+        .flatMap(relation -> relation.inputs().stream())
+        .flatMap(directive -> directive.snapshotsOf().stream())
+        .collect(Collectors.toSet());
   }
 
   public List<Fact> factsOf(String relation) {

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.ClusteringPlanner;
@@ -89,12 +88,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
    */
   CompiledQuery withoutUnreadInputs() {
     Set<String> needed = program.neededRelations();
-    Set<String> described =
-        program.relations().stream()
-            .filter(relation -> needed.contains(relation.name()))
-            .flatMap(relation -> relation.inputs().stream())
-            .flatMap(directive -> directive.snapshotsOf().stream())
-            .collect(Collectors.toSet());
+    Set<String> described = program.describedBy(needed);
     Map<String, List<RowBlock>> given = new TreeMap<>(supplied);
     program.inputs().stream()
         .map(Relation::name)

@@ -41,7 +41,9 @@ final class EarlierFaults {
             .filter(name -> name.contains("."))
             .flatMap(name -> program.relation(name).inputs().stream())
             .anyMatch(input -> input.snapshotsOf().isPresent());
+    Set<String> shown = program.neededBy(program.outputs().stream().map(Relation::name).toList());
     return hasSnapshotsInComponent
+        || !shown.containsAll(program.describedBy(shown))
         || program.strata().stream()
             .anyMatch(stratum ->
                 stratum.rules().stream()

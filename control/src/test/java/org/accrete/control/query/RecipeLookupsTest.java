@@ -48,7 +48,8 @@ class RecipeLookupsTest {
     String component =
         " .comp C { .decl e, s(x: number) .input e .input s(snapshots_of=\"e\") } .init c = C";
     assertEquals(Optional.empty(), completed(head + "e(x).", "box").doubt());
-    for (String body : List.of("e(y).", "c.s(x)." + component)) {
+    String only = "s(x). .decl e, s(x: number) .input e .input s(snapshots_of=\"e\") .only p";
+    for (String body : List.of("e(y).", "c.s(x)." + component, only)) {
       assertEquals(Optional.of(EarlierFaults.REASON), completed(head + body, "box").doubt());
     }
   }
