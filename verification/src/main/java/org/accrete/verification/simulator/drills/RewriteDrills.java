@@ -40,6 +40,10 @@ final class RewriteDrills {
               "CRASH_AFTER_A_COMPACTION",
               DrillSettings.slow(5),
               RewriteDrills::crashOfAQueryWhoseInputWasCompacted),
+          new Drill(
+              "SMALL_ANSWERS_BESIDE_MERGES",
+              DrillSettings.of(4).withSmallQueryRows(400),
+              RewriteDrills::smallAnswersBesideMerges),
           new Drill("MANY_APPENDS", DrillSettings.of(4), RewriteDrills::manyAppends),
           new Drill(
               "INDEX_FOLLOWS_APPENDS",
@@ -113,6 +117,27 @@ final class RewriteDrills {
     await(cluster, "the last compaction", () -> segments(cluster).size() == 1);
     QueryReport last = cluster.finish(cluster.submitOver(first, DrillPrograms.paths(edges, 1)));
     cluster.assertAtMost("stages of a query whose input is its index", last.stages().size(), 1);
+  }
+
+  /**
+   * Answers and the records of merges are written at once, and neither closes the other's table.
+   */
+  static void smallAnswersBesideMerges(DrillCluster cluster) {
+    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 101, 20);
+    long first = cluster.submitClustered(DrillPrograms.paths(edges.subList(0, 10), 1), "from");
+    cluster.finish(first);
+    int inStages = 0;
+    for (int from = 10; from < edges.size(); from += 10) {
+      cluster.appendUnder(first, "edge", edges.subList(from, from + 10));
+      for (int lookup = 0; lookup < 10; lookup++) {
+        long query = cluster.submitOver(first, DrillPrograms.paths(edges.subList(0, from + 10), 1));
+        inStages +=
+            cluster.finish(query).stages().getLast().title().contains("small query") ? 0 : 1;
+        cluster.advance(300 * MILLISECOND);
+      }
+    }
+    cluster.assertAtMost("queries that fell back on stages", inStages, 0);
+    cluster.deleteEverything();
   }
 
   /** An index by another column is kept through appends and compactions, and misses no row. */
