@@ -25,5 +25,15 @@ With a limit of 48 MiB, eight minutes of kills and pauses peaked at 447. We chos
 
 **Test.** `MemoryPlanTest` adds up the limits, and `FaultRunTest` measures the processes.
 
-**Still open.** Below about 590M the limits add up to more than `--memory`, so such a node fits only while some of its socket buffers are unused. Taking the difference from the engine would leave it 36 MiB at 512M, and nothing at 448M.
-`MemoryPlanTest.soDoesASmallNode` is an expected failure. Class metadata and the compiler's arenas are estimated, and have no limit.
+## Small nodes
+
+Below about 590M the limits still added up to more than `--memory`: 568 MiB at 512M. Such a node fitted only while some of its socket buffers were unused.
+
+**Fix.** A small node gives up compiled code first, down to 48 MiB, and then socket buffers, down to 60 MiB. The traced nodes used 37. Only then does the engine shrink, to 32 MiB at 448M.
+We did not make the engine's budget follow the buffers that are in use, because blocks that are already in memory would not leave in time.
+
+**Cost.** At 448M the engine has 32 MiB where it had 60, and at 512M it keeps its 92. Up to 580M, a burst of connections meets the limit on buffers sooner.
+
+**Test.** `MemoryPlanTest`, from 448M on.
+
+**What is left.** The least heap, buffers, code and engine come to 448 MiB, so a node that is given less may take that much. The manual says so. Class metadata and the compiler's arenas are estimated, and have no limit.

@@ -21,19 +21,25 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes, lon
   /** The collector's bitmaps and card tables take one part in this many of the heap's size. */
   private static final int COLLECTOR_DIVISOR = 32;
 
+  /** A small node gives up socket buffers before its engine gets less than this. */
+  private static final long SMALL_BUDGET_BYTES = 92 * MEBIBYTE;
+
+  private static final long LEAST_BUDGET_BYTES = 32 * MEBIBYTE;
+
+  /** A coordinator's log takes 16 MiB of these, and twice that while it begins a new file. */
+  private static final long LEAST_DIRECT_BYTES = 60 * MEBIBYTE;
+
+  /** No node can do with less than 448 MiB, so a lower total is shared out as that would be. */
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
-    long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
-    long code = Math.clamp(totalBytes / 32, 64 * MEBIBYTE, 128 * MEBIBYTE);
+    long leastCode = Math.clamp((totalBytes - 320 * MEBIBYTE) / 4, 48 * MEBIBYTE, 64 * MEBIBYTE);
+    long code = Math.clamp(totalBytes / 32, leastCode, 128 * MEBIBYTE);
     // The JVM describes compiled code in half as many bytes again.
     long runtime = RUNTIME_BYTES + heap / COLLECTOR_DIVISOR + code + code / 2;
-    long budget = Math.max(totalBytes - heap - direct - runtime, leastBudget(totalBytes));
-    return new MemoryPlan(heap, direct, budget, code);
-  }
-
-  /** The smallest nodes can have an engine only if their socket buffers are not all in use. */
-  private static long leastBudget(long totalBytes) {
-    return Math.clamp((totalBytes - 328 * MEBIBYTE) / 2, 32 * MEBIBYTE, 92 * MEBIBYTE);
+    long rest = totalBytes - heap - runtime;
+    long usualDirect = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
+    long direct = Math.clamp(rest - SMALL_BUDGET_BYTES, LEAST_DIRECT_BYTES, usualDirect);
+    return new MemoryPlan(heap, direct, Math.max(rest - direct, LEAST_BUDGET_BYTES), code);
   }
 
   /** What the JVM of a node with this many worker threads should be started with. */

@@ -2,8 +2,6 @@ package org.accrete.server;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.accrete.core.testing.ExpectedFailure;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,7 +15,7 @@ class MemoryPlanTest {
   private static final long MEASURED_RUNTIME = 156;
 
   @ParameterizedTest
-  @ValueSource(longs = {600, 1024, 4096, 65536})
+  @ValueSource(longs = {448, 480, 512, 560, 600, 1024, 4096, 65536})
   void aNodeFitsWithEverythingAtItsLimit(long mebibytes) {
     MemoryPlan plan = MemoryPlan.of(mebibytes << 20);
     long code =
@@ -29,13 +27,5 @@ class MemoryPlanTest {
     long planned = (plan.heapBytes() + plan.directBytes() + plan.budgetBytes()) >> 20;
     long most = planned + code * 3 / 2 + MEASURED_RUNTIME;
     assertTrue(most <= mebibytes, "the node may take " + most + " MiB");
-  }
-
-  @Test
-  void soDoesASmallNode() {
-    ExpectedFailure.of(
-        "bugs/compiled-code-outgrows-the-node.md",
-        "the node may take",
-        () -> aNodeFitsWithEverythingAtItsLimit(512));
   }
 }
