@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.api.ClusterStatus.Member;
 import org.accrete.client.api.DatasetInfo;
@@ -21,13 +23,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one crash costs each kind of {@link LongStage}, by the client's clock and by the query's own
- * report. The input grows until the stage lasts over three minutes.
+ * report. The input grows until the stage lasts over three minutes. A case is named like {@code
+ * flood-late}. If the cluster has a data set {@code edges-ROWS}, queries read that and load none.
  */
 final class CrashScenario {
   private static final double LEAST_SECONDS = 180;
   private static final double AIMED_SECONDS = 215;
-  private static final List<Double> CRASHES_AT = List.of(0.12, 0.5, 0.9);
   private static final Duration TIME_AWAY = Duration.ofSeconds(5);
+
+  /** How far into the stage a crash comes. In the middle it strikes the leader. */
+  private enum Moment {
+    MIDDLE(0.5),
+    LATE(0.9),
+    EARLY(0.12);
+
+    final double fraction;
+
+    Moment(double fraction) {
+      this.fraction = fraction;
+    }
+  }
 
   /** One run, and when its longest stage ran. A load counts as one stage, and reports no loss. */
   private record Run(
@@ -50,8 +65,13 @@ final class CrashScenario {
 
   void run() throws InterruptedException {
     for (LongStage kind : LongStage.values()) {
-      if (context.includes(kind.toString())) {
-        compare(kind);
+      List<Moment> moments =
+          Stream.of(Moment.values())
+              .filter(
+                  moment -> context.includes(kind + "-" + moment.name().toLowerCase(Locale.ROOT)))
+              .toList();
+      if (!moments.isEmpty()) {
+        compare(kind, moments);
       }
     }
     dropLoaded();
@@ -62,16 +82,16 @@ final class CrashScenario {
     loaded.clear();
   }
 
-  private void compare(LongStage kind) throws InterruptedException {
+  private void compare(LongStage kind, List<Moment> moments) throws InterruptedException {
     long rows = context.rows();
     Run calm = undisturbed(kind, rows);
     while (calm.stageSeconds < LEAST_SECONDS) {
       rows = (long) ((double) rows * AIMED_SECONDS / calm.stageSeconds);
       calm = undisturbed(kind, rows);
     }
-    for (double fraction : CRASHES_AT) {
-      boolean ofLeader = fraction == 0.5;
-      double atSeconds = calm.stageAtSeconds + fraction * calm.stageSeconds;
+    for (Moment moment : moments) {
+      boolean ofLeader = moment == Moment.MIDDLE;
+      double atSeconds = calm.stageAtSeconds + moment.fraction * calm.stageSeconds;
       Run hit = time(kind, rows, () -> crash(ofLeader, atSeconds));
       if (!hit.answer.equals(calm.answer)) {
         throw new CommandFailure(
@@ -123,10 +143,10 @@ final class CrashScenario {
     AtomicReference<Run> run = new AtomicReference<>();
     ScenarioContext.together(
         List.of(fault, () -> run.compareAndSet(null, work(kind, dataset, rows))));
-    if (loaded.containsValue(dataset)) {
-      context.client().dropViews(dataset, "all");
-    } else {
+    if (kind == LongStage.LOAD || kind == LongStage.REFRESH) {
       context.client().drop(dataset);
+    } else {
+      context.client().dropViews(dataset, "all");
     }
     return Objects.requireNonNull(run.get());
   }
@@ -135,6 +155,10 @@ final class CrashScenario {
     if (kind == LongStage.LOAD) {
       return ScenarioContext.freshName();
     } else if (kind != LongStage.REFRESH) {
+      String given = "edges-" + rows;
+      if (context.client().datasets().stream().anyMatch(each -> each.name().equals(given))) {
+        return given;
+      }
       if (!loaded.containsKey(rows)) {
         dropLoaded();
         loaded.put(rows, context.load(LongStage.edges(0, rows)));
