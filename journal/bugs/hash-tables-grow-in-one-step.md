@@ -10,17 +10,28 @@
 
 **Test.** `RowHashIndexTest`.
 
+## Rewinds and restores
+
+A rewind also went through the stamps of all of a worker's facts in one step. In [a traced flood](flood-repeats-its-seal.md) on interpreted code, that took five seconds in each new epoch. And the first lookup in a restored store indexed all of its facts.
+
+**Fix.** A rewind now looks at about a million stamps in a step. One that has begun is finished before anything else, even if its epoch has ended. Our first version let checkpoints go on meanwhile, and a checkpoint can add facts or renumber them.
+A restore indexes each chunk's facts as it reads them, so a standby also has its index before the handover.
+
+**Cost.** None without a fault. The scan takes as long as before, but other queries now get their turns.
+
+**Tests.** `StoreStateTest.aRewindGoesThroughALargeStoreInSteps` and `IncrementalCheckpointTest.aLookupDoesNotIndexAWholeRestoredStore`.
+
 ## Still open
 
 These steps still take time in proportion to one partition or one key. None has been seen to last a minute, and no fix has been tried.
 
 | step | its size |
 | --- | --- |
-| a rewind that scans stamps, and marking all facts for a full checkpoint | a partition's facts |
+| marking all facts for a full checkpoint | a partition's facts |
+| paging a partition in for a rewind, and ordering a restored one's facts, when memory is short | a partition's facts |
 | evicting a memtable | what fits in memory |
-| `StoreIndex` catching up after a restore | a partition's facts |
 | `GroupHashTable` loading a group | one key's rows |
 | `FactSlots` growing | a thirty-second of an index's keys |
 | the symbols' tables growing | a node's symbols |
 
-`RowHashIndexTest.aLookupDoesNotIndexAWholeRestoredStore` is an expected failure.
+`StoreStateTest.oneStepDoesNotEvictAWholeMemtable` is an expected failure.

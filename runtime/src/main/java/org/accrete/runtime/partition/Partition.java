@@ -57,6 +57,9 @@ import org.accrete.runtime.state.StoreState;
  * and never an answer.
  */
 public final class Partition implements PartitionContext, AutoCloseable {
+  /** The rewinds that it has yet to undergo, taken as one. */
+  private record Missed(int point, int ahead) {}
+
   private final int number;
   private final Map<Long, List<TableFile>> inputs;
   private final Optional<BroadcastTables> broadcast;
@@ -82,6 +85,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private int covers = Rewind.NOTHING;
   private int checkpointedEverywhere = Rewind.NOTHING;
   private int discardedUpTo = Rewind.NOTHING;
+  private int frozenAt = Rewind.NOTHING;
 
   /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
   public Partition(
@@ -207,6 +211,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** Merges rows into a store. The partition must not be {@linkplain #isFrozen frozen}. */
   public void merge(int store, long[][] columns, int count) {
+    frozenAt = Rewind.NOTHING;
     sketches.get(store).ifPresent(sketch -> sketch.merging(columns, count));
     stores.get(store).merge(columns, count);
   }
@@ -352,10 +357,24 @@ public final class Partition implements PartitionContext, AutoCloseable {
     state = next;
     if (next == PartitionState.AT_FIXPOINT) {
       stores.forEach(StoreState::freeze);
+      frozenAt = frozenAt == Rewind.NOTHING ? covers : frozenAt;
     }
     if (next == PartitionState.AT_FIXPOINT && uniqueFixpoint) {
       drained(Generation.EVERYTHING);
     }
+  }
+
+  /**
+   * Names what its stores hold, if that was a fixpoint: by the generation in which they were first
+   * frozen like this. An epoch has one fixpoint and one owner, so equal names mean equal rows.
+   */
+  public int frozenAt() {
+    return uniqueFixpoint ? Generation.EVERYTHING : frozenAt;
+  }
+
+  /** For a restore, which changes the stores without merging. */
+  public void setFrozenAt(int generation) {
+    frozenAt = generation;
   }
 
   /** Whether its stores must not change, so that new rows wait in its backlogs. */
@@ -405,14 +424,32 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** Undergoes the rewinds that it has missed, and says how many stamps and marks that undoes. */
   public long rewind(List<Rewind> rewinds) {
-    int point = earliestMissedRewind(rewinds);
-    int earlier = earliestMissedRewind(rewinds.subList(0, rewinds.size() - 1));
-    int ahead = Math.max(point, Math.min(earlier, rewinds.getLast().ahead()));
+    Missed missed = missed(rewinds);
+    int point = missed.point();
     covers = covers(rewinds);
     attempt = rewinds.size() - 1;
     return firingMarks.rewind(point)
         + spillingStores.stream().mapToLong(store -> store.rewindRuns(point)).sum()
-        + firingSources.stream().mapToLong(source -> source.rewind(point, ahead)).sum();
+        + firingSources.stream().mapToLong(source -> source.rewind(point, missed.ahead())).sum();
+  }
+
+  /**
+   * Does about so much of the work of {@link #rewind}, in facts, and says how much of that budget
+   * is left. That only makes facts pending, which is sound whatever happens next.
+   */
+  public int prepareRewind(List<Rewind> rewinds, int budget) {
+    Missed missed = missed(rewinds);
+    int left = budget;
+    for (PendingFacts source : firingSources) {
+      left = source.prepareRewind(missed.point(), missed.ahead(), left);
+    }
+    return left;
+  }
+
+  private Missed missed(List<Rewind> rewinds) {
+    int point = earliestMissedRewind(rewinds);
+    int earlier = earliestMissedRewind(rewinds.subList(0, rewinds.size() - 1));
+    return new Missed(point, Math.max(point, Math.min(earlier, rewinds.getLast().ahead())));
   }
 
   /** Whether undergoing those rewinds would go through all the facts of some store. */
@@ -489,6 +526,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
     }
     backlogs.discardMerged(metadata.merged());
     firingMarks.restore(metadata.firingMarks());
+  }
+
+  /** After each step of a restore, or else the first lookup would index all the facts. */
+  public void indexNewFacts() {
+    indexes.forEach(each -> each.forEach(StoreIndex::catchUp));
   }
 
   /** The size of the facts and backlogs alone. */

@@ -72,6 +72,7 @@ public final class CheckpointRestorer {
         bytes += chunk.length;
       }
     }
+    partition.indexNewFacts();
     return hasMore();
   }
 
@@ -105,6 +106,7 @@ public final class CheckpointRestorer {
           .ifPresent(bytes -> states.get(run.state()).restore(new StoredRun(run.part(), bytes)));
     }
     partition.restore(ending.metadata());
+    partition.setFrozenAt(ending.frozenAt());
     isLoading = !files.isEmpty() && loadRuns();
   }
 

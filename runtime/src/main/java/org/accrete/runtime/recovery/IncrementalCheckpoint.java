@@ -9,6 +9,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.partition.CheckpointMetadata;
 import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.Checkpointed;
 
 /**
@@ -24,9 +25,15 @@ final class IncrementalCheckpoint {
   /** Each section starts with the number of its state, or with this. */
   private static final int METADATA = -1;
 
-  /** What closes a checkpoint. The metadata holds only for a partition that has the runs. */
-  record Ending(CheckpointRuns.Listing runs, CheckpointMetadata metadata) {}
+  /**
+   * What closes a checkpoint. The rest holds only for a partition that has the runs.
+   *
+   * @param frozenAt as {@link Partition#frozenAt}, if that was the same throughout the checkpoint
+   */
+  record Ending(CheckpointRuns.Listing runs, CheckpointMetadata metadata, int frozenAt) {}
 
+  private final Partition partition;
+  private final int frozenAt;
   private final List<Checkpointed> states;
   private final CheckpointMetadata metadata;
   private final CheckpointRuns runs = new CheckpointRuns();
@@ -34,6 +41,8 @@ final class IncrementalCheckpoint {
   private boolean stateBegun;
 
   IncrementalCheckpoint(Partition partition) {
+    this.partition = partition;
+    frozenAt = partition.frozenAt();
     states = partition.checkpointed();
     metadata = partition.metadata();
   }
@@ -72,8 +81,10 @@ final class IncrementalCheckpoint {
       }
     }
     Optional<CheckpointRuns.Listing> copied = runs.listIfCopied(backups, copier);
-    copied.ifPresent(listing ->
-        out.putInt(METADATA).put(Codec.encode(Ending.class, new Ending(listing, metadata))));
+    int stillFrozenAt = frozenAt == partition.frozenAt() ? frozenAt : Rewind.NOTHING;
+    copied
+        .map(listing -> new Ending(listing, metadata, stillFrozenAt))
+        .ifPresent(ending -> out.putInt(METADATA).put(Codec.encode(Ending.class, ending)));
     return copied.isPresent();
   }
 
@@ -88,6 +99,7 @@ final class IncrementalCheckpoint {
         in.get(rest);
         return Optional.of(Codec.decode(Ending.class, rest));
       }
+      partition.setFrozenAt(Rewind.NOTHING);
       states.get(state).restore(in);
     }
     return Optional.empty();

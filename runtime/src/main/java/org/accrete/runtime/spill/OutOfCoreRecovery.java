@@ -71,19 +71,28 @@ public final class OutOfCoreRecovery {
     return true;
   }
 
-  /** Rewinds every partition, and says how many facts that makes pending again. */
-  public long rewind(List<Rewind> rewinds) {
-    long again = 0;
+  /** Goes through about so many facts for the rewind, and says whether any are left. */
+  public boolean prepareRewind(List<Rewind> rewinds, int budget) {
+    int left = budget;
     for (OwnedPartition owned : partitions) {
-      if (isShort() && owned.partition.rewindScansFacts(rewinds)) {
+      if (!owned.partition.rewindScansFacts(rewinds)) {
+        continue;
+      } else if (left == 0) {
+        return true;
+      } else if (isShort()) {
         owned.workingSet.beginPagingIn(false);
         for (boolean moving = true; moving; ) {
           moving = makeRoomFor(owned) || owned.pageIn();
         }
       }
-      again += owned.partition.rewind(rewinds);
+      left = owned.partition.prepareRewind(rewinds, left);
     }
-    return again;
+    return left == 0;
+  }
+
+  /** Rewinds every partition, and says how many facts that makes pending again. */
+  public long rewind(List<Rewind> rewinds) {
+    return partitions.stream().mapToLong(owned -> owned.partition.rewind(rewinds)).sum();
   }
 
   /** Sends at most one chunk of the partition's checkpoint, and says whether it did. */

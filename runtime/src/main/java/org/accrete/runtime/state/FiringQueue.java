@@ -53,6 +53,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** No fact was fired later. After a restore it is unknown. */
   private int latest;
 
+  /** If positive, a rewind has gone through so many places, and only their facts are counted. */
+  private int rewoundPlaces;
+
+  private long undone;
   private boolean byAge;
 
   private long horizon = Long.MAX_VALUE;
@@ -344,31 +348,44 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   @Override
   public boolean rewindScansFacts(int point) {
-    return latest > point || firing > 0;
+    return latest > point || firing > 0 || rewoundPlaces > 0;
   }
 
   /** Leaves the facts alone if none is concerned, since they may be on disk. */
   @Override
-  public long rewind(int point, int ahead) {
-    if (!rewindScansFacts(point)) {
-      return 0;
+  public int prepareRewind(int point, int ahead, int budget) {
+    if (budget == 0 || !rewindScansFacts(point)) {
+      return budget;
+    } else if (rewoundPlaces == 0) {
+      latest = 0;
+      firing = 0;
+      queue.close();
+      pending = 0;
+      toSweep = 0;
+      sweptPlaces = 0;
     }
-    latest = 0;
-    firing = 0;
-    queue.close();
-    pending = 0;
-    toSweep = 0;
-    sweptPlaces = 0;
-    long again = 0;
     int[] listed = scratch.chosen;
-    for (int from = 0; from < facts.places(); from += listed.length) {
-      int count = facts.list(from, Math.min(listed.length, facts.places() - from), listed);
+    int left = budget;
+    while (left > 0 && rewoundPlaces < facts.places()) {
+      int places = Math.min(listed.length, facts.places() - rewoundPlaces);
+      int count = facts.list(rewoundPlaces, places, listed);
       synchronized (facts) {
         for (int i = 0; i < count; i++) {
-          again += rewindFact(listed[i], point, ahead) ? 1 : 0;
+          undone += rewindFact(listed[i], point, ahead) ? 1 : 0;
         }
       }
+      rewoundPlaces += places;
+      left -= places;
     }
+    rewoundPlaces = rewoundPlaces < facts.places() ? rewoundPlaces : 0;
+    return Math.max(0, left);
+  }
+
+  @Override
+  public long rewind(int point, int ahead) {
+    prepareRewind(point, ahead, Integer.MAX_VALUE);
+    long again = undone;
+    undone = 0;
     return again;
   }
 

@@ -43,6 +43,15 @@ public interface PendingFacts {
    */
   long rewind(int point, int ahead);
 
+  /**
+   * Does a part of a {@link #rewind} that would go through all the facts, and says how much of the
+   * budget, which is in facts, it has left. Once begun, it must be finished before anything else is
+   * done.
+   */
+  default int prepareRewind(int point, int ahead, int budget) {
+    return budget;
+  }
+
   /** Whether a rewind to this point would go through all the facts. */
   default boolean rewindScansFacts(int point) {
     return false;

@@ -68,6 +68,11 @@ final class PendingOffers implements PendingFacts {
   }
 
   @Override
+  public int prepareRewind(int point, int ahead, int budget) {
+    return queue.prepareRewind(point, ahead, budget);
+  }
+
+  @Override
   public boolean rewindScansFacts(int point) {
     return queue.rewindScansFacts(point);
   }

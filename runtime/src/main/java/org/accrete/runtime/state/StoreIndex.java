@@ -46,7 +46,8 @@ public final class StoreIndex implements AutoCloseable {
     return facts;
   }
 
-  private void catchUp() {
+  /** Indexes the facts that have come since the last call, as a lookup would first have to. */
+  public void catchUp() {
     int head = columns.size();
     older.reserveInts(facts.size());
     while (indexed < facts.size()) {

@@ -37,6 +37,9 @@ final class StageTask implements AutoCloseable {
 
   private static final int LIGHT_GENERATIONS = 10;
 
+  /** Looking at so many stamps takes about as long as joining and merging a row. */
+  private static final int FACTS_REWOUND_PER_ROW = 64;
+
   private final WorkerContext context;
   private final int worker;
   private final MemoryPool memory;
@@ -58,6 +61,7 @@ final class StageTask implements AutoCloseable {
   private List<Integer> assigned;
   private Set<OwnedPartition> evaluated = Set.of();
   private boolean charged;
+  private @Nullable List<Rewind> rewinding;
   private @Nullable EpochEvaluation evaluation;
   private @Nullable StageFailure failure;
 
@@ -183,6 +187,9 @@ final class StageTask implements AutoCloseable {
       assignment.heap.charge(
           assignment.fragmentedPlan.heapBytes(context.limits().vectorRows(), assigned.size()));
     }
+    if (continueRewind()) {
+      return context.limits().stepRows();
+    }
     for (int number : assigned) {
       if (!partitions.containsKey(number)) {
         standbys
@@ -197,6 +204,10 @@ final class StageTask implements AutoCloseable {
       return continueCheckpoints();
     }
     List<Rewind> rewinds = assignment.order.rewinds();
+    rewinding = rewinds;
+    if (continueRewind()) {
+      return context.limits().stepRows();
+    }
     // The lost owner of a partition may have been deep in a firing, which is now the next one.
     long interrupted = partitions.values().stream().anyMatch(each -> each.takenOver) ? 1 : 0;
     long pendingAgain = interrupted + recovery.rewind(rewinds);
@@ -227,6 +238,15 @@ final class StageTask implements AutoCloseable {
             counters,
             sharedCredit);
     return 1;
+  }
+
+  /** A rewind that has begun is finished first, even if its epoch has ended meanwhile. */
+  private boolean continueRewind() {
+    int budget = FACTS_REWOUND_PER_ROW * context.limits().stepRows();
+    if (rewinding != null && !recovery.prepareRewind(rewinding, budget)) {
+      rewinding = null;
+    }
+    return rewinding != null;
   }
 
   private int evaluate(EpochEvaluation current, int budgetRows, long nowNanos) {

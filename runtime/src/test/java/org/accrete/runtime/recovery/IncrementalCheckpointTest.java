@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import java.util.stream.LongStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Route;
@@ -24,6 +27,8 @@ import org.accrete.core.plan.Store;
 import org.accrete.runtime.harness.Batches;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.partition.PartitionState;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +36,7 @@ import org.junit.jupiter.api.Test;
 final class IncrementalCheckpointTest {
   private static final int VECTOR = 8;
 
-  private final Partition partition = empty();
+  private Partition partition = empty();
   private final List<byte[]> stream = new ArrayList<>();
   private long arrived;
 
@@ -107,6 +112,58 @@ final class IncrementalCheckpointTest {
     }
   }
 
+  @Test
+  void aLookupDoesNotIndexAWholeRestoredStore() {
+    arrive(10_000);
+    partition.mergeBacklog(Integer.MAX_VALUE);
+    writeCheckpoint();
+
+    MemoryPool memory = MemoryPool.of(new NativeMemory());
+    try (Partition restored = empty(memory, Store.Merge.SET, 1)) {
+      CheckpointRestorer restorer =
+          new CheckpointRestorer(stream.iterator(), _ -> new CompletableFuture<>(), restored);
+      assertFalse(restorer.step(Integer.MAX_VALUE));
+      long bytes = memory.bytes();
+      int[] found = new int[1];
+      restored.lookup(0, 0).first(new long[][] {{7}}, 1, found);
+      assertEquals(7, found[0]);
+      assertEquals(bytes, memory.bytes(), "the lookup had facts to index");
+    }
+  }
+
+  @Test
+  void aRestoredPartitionNamesAFixpointOnlyIfItHasJustThoseRows() {
+    partition = empty(new NativeMemory(), Store.Merge.LINK, 2);
+    partition.moveTo(PartitionState.RUNNING);
+    partition.drained(5);
+    link(0);
+    partition.moveTo(PartitionState.AT_FIXPOINT);
+    writeCheckpoint();
+    assertEquals(5, restoredFixpoint());
+
+    IncrementalCheckpoint overtaken = new IncrementalCheckpoint(partition);
+    partition.moveTo(PartitionState.RUNNING);
+    link(1_000);
+    for (boolean closed = false; !closed; ) {
+      closed = writeChunk(overtaken);
+      assertEquals(Rewind.NOTHING, restoredFixpoint());
+    }
+  }
+
+  private void link(int first) {
+    for (long vertex = first; vertex < first + 100; vertex++) {
+      partition.merge(0, new long[][] {{vertex}, {vertex + 1}}, 1);
+    }
+  }
+
+  private int restoredFixpoint() {
+    try (Partition restored = empty(new NativeMemory(), Store.Merge.LINK, 2)) {
+      new CheckpointRestorer(stream.iterator(), _ -> new CompletableFuture<>(), restored)
+          .step(Integer.MAX_VALUE);
+      return restored.frozenAt();
+    }
+  }
+
   private void arrive(int batches) {
     for (int batch = 0; batch < batches; batch++, arrived += VECTOR) {
       long[][] rows = {LongStream.range(arrived, arrived + VECTOR).toArray()};
@@ -158,18 +215,21 @@ final class IncrementalCheckpointTest {
   }
 
   private static Partition empty() {
+    return empty(new NativeMemory(), Store.Merge.SET, 1);
+  }
+
+  private static Partition empty(Memory memory, Store.Merge merge, int width) {
     Store set =
         new Store(
             "set",
-            List.of(Type.NUMBER),
-            Store.Merge.SET,
+            Collections.nCopies(width, Type.NUMBER),
+            merge,
             new Route.Hashed(List.of(0)),
-            List.of(),
+            merge == Store.Merge.SET ? List.of(List.of(0)) : List.of(),
             Optional.empty());
     FragmentedPlan fragmentedPlan =
         new FragmentedPlan(new StagePlan("stage", List.of(), List.of(set), List.of()));
     SymbolDictionary symbols = new SymbolDictionary();
-    NativeMemory memory = new NativeMemory();
     return new Partition(
         0, fragmentedPlan, Map.of(), new ScratchBuffers(memory, symbols, VECTOR), memory, symbols);
   }

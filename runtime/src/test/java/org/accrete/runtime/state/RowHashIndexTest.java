@@ -4,13 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class RowHashIndexTest {
@@ -37,23 +34,5 @@ class RowHashIndexTest {
       }
     }
     assertEquals(0, memory.bytes());
-  }
-
-  @Test
-  void aLookupDoesNotIndexAWholeRestoredStore() {
-    MemoryPool memory = MemoryPool.of(new NativeMemory());
-    ScratchBuffers scratch = new ScratchBuffers(memory, new SymbolDictionary(), VECTOR_ROWS);
-    int size = 500_000;
-    try (Rows facts = new Rows(new NativeMemory(), 1);
-        StoreIndex index = new StoreIndex(facts, List.of(0), scratch)) {
-      facts.append(new long[][] {LongStream.range(0, size).toArray()}, size);
-      index.first(new long[][] {{7}}, 1, new int[1]);
-      // Each key that has been indexed takes two words.
-      ExpectedFailure.of(
-          "bugs/hash-tables-grow-in-one-step.md",
-          "one lookup indexed every fact",
-          () ->
-              assertTrue(memory.bytes() < 2L * Long.BYTES * size, "one lookup indexed every fact"));
-    }
   }
 }

@@ -18,6 +18,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class StoreStateTest {
@@ -137,6 +138,40 @@ class StoreStateTest {
       store.pending().rewind(2, 2);
       assertEquals(Set.of(3L, 4L), fire(store, VECTOR, 9).keySet(), merge.name());
     }
+  }
+
+  @Test
+  void aRewindGoesThroughALargeStoreInSteps() {
+    StoreState store = store(Merge.MIN);
+    int facts = 10 * VECTOR;
+    for (int key = 0; key < facts; key++) {
+      merge(store, key, 5);
+      fire(store, 1, 1 + key % 2);
+    }
+    PendingFacts pending = store.pending();
+    for (int step = 1; step <= 10; step++) {
+      assertTrue(pending.rewindScansFacts(1));
+      assertEquals(0, pending.prepareRewind(1, 1, VECTOR));
+      assertEquals(step * VECTOR / 2, pending.count());
+    }
+    assertFalse(pending.rewindScansFacts(1));
+    assertEquals(facts / 2, pending.rewind(1, 1));
+  }
+
+  @Test
+  void oneStepDoesNotEvictAWholeMemtable() {
+    Memtable store = (Memtable) store(Merge.MIN);
+    int facts = 1_000 * VECTOR;
+    for (int key = 0; key < facts; key++) {
+      merge(store, key, 5);
+      fire(store, 1, 1);
+    }
+    int[] evicted = {0};
+    store.evict((_, count) -> evicted[0] += count).close();
+    ExpectedFailure.of(
+        "bugs/hash-tables-grow-in-one-step.md",
+        "one step evicted",
+        () -> assertTrue(evicted[0] < facts, "one step evicted " + evicted[0] + " facts"));
   }
 
   @Test
