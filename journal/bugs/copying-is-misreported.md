@@ -8,6 +8,12 @@
 
 **Fix.** The worker that loses most counts. The report now errs on the high side: by 4 to 16 s on seeds 1 to 14.
 
-**Still open.** If a node is added or drained before the cluster has come to rest, that copying is charged to the crash too. One stream of checkpoints serves both purposes, and to leave it out would understate the crash. No fix was built.
+**A node that is added during the recovery.** If one was added or drained while the copying went on, the crash was charged with all the time until that node had its partitions. In a test of the leader, 10 seconds were reported as 138.
+Now the crash is charged only until the first moment in which nothing is being redone or copied.
 
-**Test.** Seeds 6 and 10 of that drill in `DrillsTest`. What is open has no test: one that added a node just after a short recovery did not show it.
+**A crash in a seal.** In two traced orderings the report was 3 seconds below the client's loss of 36 and 33. The recovery was closed once the undone time had passed again. But the survivors' seals went on beside the repeated pass, and slowed it.
+Now a stage that was sealing is behind until it seals again. That errs on the high side, since those seals are useful work.
+
+**Still open.** The report is an upper estimate. Copying that serves both a crash and an added node is charged to the crash, since to leave it out would understate the crash.
+
+**Tests.** Seeds 6 and 10 of that drill in `DrillsTest`, `RebalancingTest.aNodeThatIsAddedDuringARecoveryIsNotChargedToTheCrash` and `ReplayProgressTest.aStageThatWasSealingIsBehindUntilItSealsAgain`.

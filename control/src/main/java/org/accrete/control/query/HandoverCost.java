@@ -18,8 +18,11 @@ final class HandoverCost {
   private long lastMillis;
   private double unsavedMillis;
 
-  /** The members at the last look, if nothing was then being redone, copied or moved. */
+  /** The members at the last look, if no partition was then to move. */
   private List<Member> membersAtRest = List.of();
+
+  /** Whether there has been a moment since then in which nothing was being redone or copied. */
+  private boolean hasRecovered;
 
   void begin(long nowMillis) {
     membersAtRest = List.of();
@@ -36,7 +39,7 @@ final class HandoverCost {
   }
 
   /**
-   * Whether the cluster had come to rest after the fault, and a node has since been added or
+   * Whether the placement had come to rest after the fault, and a node has since been added or
    * drained. What that costs is not due to the fault, until a node that was away returns.
    */
   boolean followsResizing(Collection<Member> members) {
@@ -49,6 +52,13 @@ final class HandoverCost {
 
   void noteMembers(Collection<Member> members, boolean atRest) {
     membersAtRest = atRest ? List.copyOf(members) : List.of();
+    hasRecovered = false;
+  }
+
+  /** Takes whether nothing is being redone or copied now, and says whether that has been so. */
+  boolean hasRecovered(boolean isCalm) {
+    hasRecovered |= isCalm;
+    return hasRecovered;
   }
 
   private static List<NodeId> ids(Collection<Member> members, Predicate<Member> chosen) {

@@ -110,21 +110,23 @@ final class HistoryRecorder {
     if (!cost.isAccruing()) {
       return;
     }
-    if (cost.followsResizing(state.all(Member.class))) {
-      cost.accrue(stage.startedAtMillis(), workingState.millis(), 0);
-      return;
-    }
     boolean open = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent();
     boolean redoing =
         progress(stage).filter(seen -> stage.isRedoing(seen, state.epoch().number())).isPresent();
     double copying = progress(stage).map(StageProgress::copyingPercent).orElse(0) / 100.0;
+    boolean resized = cost.followsResizing(state.all(Member.class));
+    if (!resized) {
+      cost.noteMembers(state.all(Member.class), rebalancer.moving() == 0);
+    }
+    boolean recovered = cost.hasRecovered(!open && !redoing && copying == 0);
     // The workers that have too many partitions are also those that copy them, so both count.
-    double pace = (1 - copying) * (1 - rebalancer.wastedFraction());
-    double slowedBy = stage.suspended() ? 0 : 1 - pace;
-    cost.accrue(stage.startedAtMillis(), workingState.millis(), open ? 0 : redoing ? 1 : slowedBy);
-    boolean atRest = !open && !redoing && copying == 0 && rebalancer.moving() == 0;
-    cost.noteMembers(state.all(Member.class), atRest);
-    if (atRest && rebalancer.isSettled()) {
+    double pace = (1 - copying) * (resized ? 1 : 1 - rebalancer.wastedFraction());
+    double slowedBy = redoing ? 1 : stage.suspended() ? 0 : 1 - pace;
+    cost.accrue(
+        stage.startedAtMillis(),
+        workingState.millis(),
+        open || (resized && recovered) ? 0 : slowedBy);
+    if (!resized && recovered && rebalancer.isSettled()) {
       cost.end();
     }
     if (cost.isDueForSaving()) {

@@ -49,6 +49,12 @@ public final class ReplayProgress {
 
   private final Debts facts = new Debts();
   private final Debts nanos = new Debts();
+
+  /**
+   * The way back to a fixpoint may take longer than it did at first, since seals go on beside it.
+   */
+  private final Debts fixpoints = new Debts();
+
   private final StandingTotal undone = new StandingTotal();
   private final long shortSealNanos;
   private long sealingNanos;
@@ -67,6 +73,7 @@ public final class ReplayProgress {
   /** The epochs since {@code afterEpoch} went back to the point, and made so many facts pending. */
   public void rewound(long afterEpoch, int point, long pendingAgain) {
     facts.queue(afterEpoch, pendingAgain);
+    fixpoints.add(afterEpoch, Math.min(1, sealingNanos));
     nanos.add(
         afterEpoch, undone.rewind(point) + Math.min(sealingNanos, shortSealNanos) + takenOverNanos);
   }
@@ -89,6 +96,7 @@ public final class ReplayProgress {
   /** The stage has been sealing for so much longer. */
   public void sealed(long forNanos) {
     sealingNanos += forNanos;
+    fixpoints.pay(1);
     nanos.pay(forNanos);
   }
 
@@ -99,6 +107,6 @@ public final class ReplayProgress {
 
   /** Nothing that was lost in this epoch, or in any before it, is still to be done again. */
   public long redoneEpoch() {
-    return Math.min(facts.paidEpoch(), nanos.paidEpoch());
+    return Math.min(facts.paidEpoch(), Math.min(nanos.paidEpoch(), fixpoints.paidEpoch()));
   }
 }

@@ -45,6 +45,17 @@ class ReplayProgressTest {
     assertEquals(7, replay.redoneEpoch());
   }
 
+  @Test
+  void aStageThatWasSealingIsBehindUntilItSealsAgain() {
+    run(0, 10);
+    replay.sealed(SECOND);
+    replay.rewound(7, 6, 0);
+    run(1, 100);
+    assertEquals(7, replay.redoneEpoch());
+    replay.sealed(1);
+    assertEquals(ALL_REDONE, replay.redoneEpoch());
+  }
+
   /** Each generation takes a second. */
   private void run(int attempt, int generations) {
     for (int tick = 0; tick < generations; tick++) {
