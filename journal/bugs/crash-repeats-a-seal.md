@@ -27,7 +27,13 @@
 
 ## Still open
 
-- **Sorting and encoding one part** are not saved half way. Pieces cannot help, since joining them is the same encoding again. So a crash repeats the part that each thread was writing, and the merging of a reduction's input.
-- **A stage with several fixpoints,** such as a flood, saves no parts, since a new owner may reach another fixpoint.
+**Sorting and encoding one part** are not saved half way. Pieces cannot help, since joining them is the same encoding again. So a crash repeats the part that each thread was writing, and the merging of a reduction's input.
+[The seal of a flood](flood-repeats-its-seal.md) is now kept, and [a node that returns](node-idle-through-a-seal.md) takes part in a seal.
 
-`lost_seconds` reports both. `LongSealTest.aCrashKeepsMostOfOneSlowSort` is an expected failure.
+| option for one part | why it was not built |
+| --- | --- |
+| Cut it at fixed counts of rows | Rebuilds would agree, but a new owner must still merge and sort all the rows to find the cut. |
+| Seal ranges of hashes as parts of their own | An index of several runs numbers its keys differently, and an ordering has no hashes to cut by. |
+| Let the backup build the same part meanwhile | It bounds the loss, but the backup's threads have their own parts, so every long seal would take twice as long. |
+
+`lost_seconds` reports the repeated part. `LongSealTest.aCrashKeepsMostOfOneSlowSort` is an expected failure.

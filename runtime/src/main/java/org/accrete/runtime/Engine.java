@@ -236,12 +236,16 @@ public final class Engine implements Network.Receiver {
 
   /**
    * The oldest running stage of which this node, as a backup, has no recent checkpoint. If the
-   * partition is moving here, it must have restored the checkpoint too.
+   * partition is moving here, it must have restored the checkpoint too, and have kept up with the
+   * seal.
    */
   public Optional<Long> oldestUncheckpointed(int partition) {
     return assignments.values().stream()
         .filter(each ->
-            !checkpointReceiver.holds(each.order.id(), partition) || each.isWarmingUp(partition))
+            !checkpointReceiver.holds(each.order.id(), partition)
+                || each.isWarmingUp(partition)
+                || (each.isMovingHere(partition)
+                    && checkpointReceiver.isBehindInSeal(each.order.id(), partition)))
         .map(each -> each.order.id())
         .min(Long::compare);
   }

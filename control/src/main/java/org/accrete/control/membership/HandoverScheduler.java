@@ -39,6 +39,9 @@ final class HandoverScheduler {
   /** Moves that make no stage quicker would only take the network from those that are running. */
   private static final long MILLIS_BEFORE_MOVING_BACKUPS = 60_000;
 
+  /** By then every owner has told its backups how far its seal has got. */
+  private static final long SHORT_SEAL_MILLIS = 12_000;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
@@ -55,6 +58,7 @@ final class HandoverScheduler {
 
   private boolean targetsAreBackups;
   private double speedUp = 1;
+  private boolean sawSeal;
   private boolean awaitsSeal;
   private long targetChosenAtMillis;
 
@@ -142,6 +146,9 @@ final class HandoverScheduler {
     List<RunningStage> stages = state.all(RunningStage.class);
     policy.advanceTo(workingState.millis(), stages.stream().anyMatch(this::isRecovering));
     ages.observe(stages, state.epoch().number(), workingState.millis());
+    List<Long> seals =
+        stages.stream().filter(this::isLongAndSealing).map(RunningStage::id).toList();
+    ages.observeSeals(seals, workingState.millis());
     dropSurplusColdReplicas();
     if (moving.isEmpty()) {
       return;
@@ -152,13 +159,14 @@ final class HandoverScheduler {
       }
       return;
     }
-    boolean sealing = stages.stream().anyMatch(this::isLongAndSealing);
-    if (awaitsSeal && !sealing) {
+    boolean sealing = stages.stream().anyMatch(this::isInAShortSeal);
+    if (sawSeal && seals.isEmpty()) {
       // Those that said they were ready have yet to fetch the new tables.
       workingState.put(state.epoch().nextReportVersion());
     } else if (!sealing) {
       addStandInBackups();
     }
+    sawSeal = !seals.isEmpty();
     awaitsSeal = sealing;
     handOverIfWorthwhile();
   }
@@ -203,7 +211,7 @@ final class HandoverScheduler {
     }
     List<RunningStage> tooDearToRedo =
         stages.stream().filter(stage -> costOfRedoing(stage) > policy.gainOfSome(1)).toList();
-    if (tooDearToRedo.stream().noneMatch(this::isLongAndSealing)) {
+    if (tooDearToRedo.stream().noneMatch(this::isInAShortSeal)) {
       long lastStage = stages.isEmpty() ? EVERY_STAGE : lastOf(tooDearToRedo);
       List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastStage)).toList();
       if (!ready.isEmpty() && policy.gainOfSome(shareOfGain(ready)) >= policy.costOfAnEpoch()) {
@@ -355,7 +363,15 @@ final class HandoverScheduler {
             .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition(), lastStage));
   }
 
-  /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
+  /**
+   * It has saved nothing of its seal, and may be about to end. In a longer seal, a node is ready
+   * only once it has what the owner has sealed, and then takes on the rest.
+   */
+  private boolean isInAShortSeal(RunningStage stage) {
+    return isLongAndSealing(stage)
+        && ages.sealingMillis(stage, workingState.millis()) < SHORT_SEAL_MILLIS;
+  }
+
   private boolean isLongAndSealing(RunningStage stage) {
     return stage.isLong(workingState.millis())
         && context

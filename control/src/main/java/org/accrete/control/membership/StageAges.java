@@ -8,12 +8,23 @@ import org.accrete.runtime.port.Rewind;
 
 /**
  * How much work each running stage would lose if it began again. One that every partition has had
- * to begin again is young from then on. A new leader knows only when it first began.
+ * to begin again is young from then on. A new leader knows only when it first began. It also times
+ * the stages' seals.
  */
 final class StageAges {
   private record Restart(long epoch, long atMillis) {}
 
   private final Map<Long, Restart> restarts = new HashMap<>();
+  private final Map<Long, Long> sealingSinceMillis = new HashMap<>();
+
+  void observeSeals(List<Long> sealingStages, long nowMillis) {
+    sealingSinceMillis.keySet().retainAll(sealingStages);
+    sealingStages.forEach(id -> sealingSinceMillis.putIfAbsent(id, nowMillis));
+  }
+
+  long sealingMillis(RunningStage stage, long nowMillis) {
+    return nowMillis - sealingSinceMillis.getOrDefault(stage.id(), nowMillis);
+  }
 
   void observe(List<RunningStage> stages, long epoch, long nowMillis) {
     restarts.keySet().removeIf(id -> stages.stream().noneMatch(stage -> stage.id() == id));

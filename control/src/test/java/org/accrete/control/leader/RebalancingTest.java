@@ -22,16 +22,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RebalancingTest extends QueryScenario {
 
   @Test
-  void aHandoverWaitsForALongStageToBeSealed() {
-    long query = submit(ADA, request(REACH));
-    cluster.pass(20_000);
-    show(StageProgress.Phase.SEALING, StageUsage.NONE, 0, List.of());
-    cluster.kill(3);
-    cluster.start(LeaderFixture.NODES.get(3));
-    cluster.pass(90_000);
+  void aHandoverWaitsForAShortSeal() {
+    long query = restartNodeInASeal();
+    cluster.pass(10_000);
     assertEquals(3, cluster.owners());
     seal(stage(query));
     assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void aNodeThatIsBackTakesPartInALongSeal() {
+    restartNodeInASeal();
+    cluster.pass(15_000);
+    assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void aHandoverWaitsForALongSealThatItWouldUndo() {
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    long query = restartNodeInASeal();
+    cluster.pass(90_000);
+    assertEquals(3, cluster.owners());
+    cluster.uncheckpointed.clear();
+    seal(stage(query));
+    assertEquals(4, cluster.owners());
+  }
+
+  private long restartNodeInASeal() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(20_000);
+    show(StageProgress.Phase.SEALING, StageUsage.NONE, 0, List.of());
+    restartNode();
+    return query;
   }
 
   @Test
@@ -174,6 +196,24 @@ class RebalancingTest extends QueryScenario {
     showCaughtUp(50);
     cluster.pass(20_000);
     assertEquals(4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  @Test
+  void aNodeThatIsAddedDuringARecoveryIsNotChargedToTheCrash() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(4_000, () -> cluster.kill(3));
+    showCaughtUp(50);
+    cluster.pass(6_000);
+    cluster.start(Members.of(5, 1, 1).getLast().identity());
+    showCaughtUp(50);
+    cluster.pass(6_000);
+    showCaughtUp(0);
+    cluster.pass(100_000);
+    showCaughtUp(50);
+    cluster.pass(100_000);
+    assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.partition.PartitionState;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.CheckpointRestorer;
 import org.accrete.runtime.recovery.CheckpointSender;
@@ -60,6 +61,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   private StageAssignment assignment;
   private @Nullable CheckpointRestorer restorer;
+  private boolean awaitsCheckpoints;
 
   private @Nullable SealJob snapshot;
   private long snapshotTable;
@@ -275,26 +277,45 @@ public final class OwnedPartition implements AutoCloseable {
     return !isBeingSealed() && workingSet.pageOut();
   }
 
-  /** The stage has reached its fixpoint: starts sealing, at once or else in its next turn. */
-  public void seal(boolean inTurn) {
+  /**
+   * The stage has reached its fixpoint: starts sealing, at once or else in its next turn.
+   *
+   * <p>An old stage that has several fixpoints first waits a while for every partition to save this
+   * one. A crash then leads back to the same rows, and undoes no other node's seal.
+   */
+  public void seal(Wave wave, boolean inTurn) {
+    Replicas replicas = assignment.orders.placement().get(partition.number());
+    boolean savesFixpoint =
+        wave.wantsCheckpoints()
+            && !assignment.order.plan().hasUniqueFixpoint()
+            && !replicas.backups().isEmpty();
+    partition.drained(wave.generation());
     if (partition.state() == PartitionState.RUNNING) {
       partition.moveTo(PartitionState.AT_FIXPOINT);
       sealProgress.reachedFixpoint();
-      postponeCheckpoints(SEALING_GRACE);
-      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE
-          && (assignment.order.rewinds().size() == 1
-              || assignment.fragmentedPlan.onlyMovesRows())) {
-        // Sealing is the quicker way to get the same rows onto a second disk.
-        checkpointSender.skipFullCheckpoints();
+      if (!savesFixpoint) {
+        preferSealToCheckpoints();
       }
-    } else if (sealProgress.isLong() && checkpointSender.isUnprotected()) {
-      // Sealing was not the quicker way after all, and a crash would cost the whole stage.
+    } else if (sealProgress.isLong()
+        && (checkpointSender.isUnprotected() || replicas.movesSoon())) {
+      // Sealing was not the quicker way after all, and a new owner would repeat the whole stage.
       checkpointSender.allowFullCheckpoints();
     }
+    awaitsCheckpoints =
+        savesFixpoint && wave.checkpointed() < wave.generation() && !sealProgress.isLong();
     if (!inTurn) {
       beginSealing();
     }
     sealer.job().ifPresent(job -> job.republish(context.scheduler().nanos()));
+  }
+
+  private void preferSealToCheckpoints() {
+    postponeCheckpoints(SEALING_GRACE);
+    if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE
+        && (assignment.order.rewinds().size() == 1 || assignment.fragmentedPlan.onlyMovesRows())) {
+      // Sealing is the quicker way to get the same rows onto a second disk.
+      checkpointSender.skipFullCheckpoints();
+    }
   }
 
   public Optional<SealJob> sealJob() {
@@ -312,7 +333,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   /** Does nothing unless it {@link #awaitsSealing}. */
   public void beginSealing() {
-    if (awaitsSealing() && sealProgress.isReady()) {
+    if (awaitsSealing() && !awaitsCheckpoints && sealProgress.isReady()) {
       sealer.begin();
     }
   }

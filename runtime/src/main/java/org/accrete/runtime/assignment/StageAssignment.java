@@ -196,9 +196,13 @@ public final class StageAssignment {
     }
   }
 
+  public boolean isMovingHere(int partition) {
+    return standbyWorkerOf[partition] != ELSEWHERE;
+  }
+
   /** Whether the partition is about to move here, and should wait for its {@link Standby}. */
   public boolean isWarmingUp(int partition) {
-    return standbyWorkerOf[partition] != ELSEWHERE && !warm.contains(partition);
+    return isMovingHere(partition) && !warm.contains(partition);
   }
 
   /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */

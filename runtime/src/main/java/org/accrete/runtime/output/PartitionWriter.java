@@ -245,6 +245,10 @@ public final class PartitionWriter implements RunFlusher {
    */
   private CompletableFuture<WrittenTable> sealRuns(Store store, Arrangement rows) {
     if (!store.seal().orElseThrow().onlyMerges()) {
+      if (rows.isCheckpointed() || progress.isTakenOver()) {
+        // A checkpoint could not have the buffer until the seal had had its turn, and ended.
+        var _ = rows.flushAll();
+      }
       return rows.readInPlace((runs, buffer) -> publish(store, runs, buffer, List.of()))
           .thenCompose(PartPublisher.Upload::table);
     } else if (rows.isCheckpointed()) {

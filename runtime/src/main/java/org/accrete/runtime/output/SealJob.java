@@ -59,6 +59,7 @@ public final class SealJob {
         List<CellScan> scans = order.plan().streamedTo(i).stream().map(from::scan).toList();
         sealJob.start(
             i,
+            from.frozenAt(),
             writer.progress(),
             () ->
                 (scans.isEmpty() ? writer.seal(store, facts) : writer.stream(store, scans))
@@ -96,9 +97,12 @@ public final class SealJob {
     return seal.role() instanceof Seal.Visible && seal.reduction().isEmpty();
   }
 
-  /** A part that an earlier owner finished is only published again. */
+  /** A part that an earlier owner made from the same rows is only published again. */
   private void start(
-      int store, SealProgress progress, Supplier<CompletableFuture<WrittenTable>> build) {
+      int store,
+      int frozenAt,
+      SealProgress progress,
+      Supplier<CompletableFuture<WrittenTable>> build) {
     Supplier<CompletableFuture<WrittenTable>> builder =
         () ->
             build
@@ -108,13 +112,15 @@ public final class SealJob {
                       .parts()
                       .forEach(durable ->
                           progress.save(
-                              new SealEntry.Whole(store, durable.part(), written.statistics())));
+                              new SealEntry.Whole(
+                                  store, durable.part(), written.statistics(), frozenAt)));
                   return written;
                 });
     builders.put(store, builder);
     results.put(
         store,
         progress.take(SealEntry.Whole.class, store).entrySet().stream()
+            .filter(kept -> kept.getKey().frozenAt() == frozenAt)
             .findFirst()
             .map(kept -> publisher.republish(kept.getValue(), kept.getKey().statistics()))
             .orElseGet(builder));

@@ -16,8 +16,9 @@ import org.accrete.runtime.state.StoredRun;
  * What a partition's seal has finished, here and under earlier owners, and how long it has worked
  * on the rest. Safe for any thread.
  *
- * <p>Invariant: a file is saved only if the stage has one fixpoint. It is then right whatever state
- * a new owner restores, and however that owner reaches the fixpoint again.
+ * <p>Invariant: a saved file is used only in place of the same rows. A part says which fixpoint it
+ * was made from. A piece is saved only if the stage has one fixpoint, and is then right however a
+ * new owner reaches that again.
  */
 public final class SealProgress {
   /** A seal that ends sooner saves nothing. */
@@ -34,18 +35,19 @@ public final class SealProgress {
   }
 
   private final SealLog log;
-  private final boolean savesFiles;
+  private final boolean savesPieces;
   private final LongSupplier clock;
   private final Map<Integer, Build> builds = new HashMap<>();
   private final Map<SealEntry, CompletableFuture<Optional<StoredRun>>> inherited =
       new LinkedHashMap<>();
   private OptionalLong savingFromNanos = OptionalLong.empty();
   private long lostNanos;
+  private boolean takenOver;
 
   public SealProgress(SealLog log, boolean hasUniqueFixpoint, LongSupplier clock) {
     this.log = log;
     this.clock = clock;
-    savesFiles = hasUniqueFixpoint;
+    savesPieces = hasUniqueFixpoint;
   }
 
   /** Only for the partition's worker. */
@@ -55,6 +57,7 @@ public final class SealProgress {
 
   /** Takes over what earlier owners saved, and hands it on to the new backups. */
   public synchronized void inherit(SealLog.Listing saved, PartStorage parts) {
+    takenOver = true;
     lostNanos = saved.unsavedNanos();
     for (SealEntry entry : saved.entries()) {
       savingFromNanos = OptionalLong.of(clock.getAsLong());
@@ -91,11 +94,11 @@ public final class SealProgress {
   public synchronized void step() {
     if (isLong()) {
       long nowNanos = clock.getAsLong();
-      log.step(
+      long unsavedNanos =
           builds.values().stream()
               .mapToLong(build -> build.endNanos.orElse(nowNanos) - build.unsavedSinceNanos)
-              .sum(),
-          nowNanos);
+              .sum();
+      log.step(unsavedNanos, unsavedNanos < SHORT_SEAL_NANOS, nowNanos);
     }
   }
 
@@ -109,6 +112,10 @@ public final class SealProgress {
     });
     inherited.keySet().removeAll(taken.keySet());
     return taken;
+  }
+
+  synchronized boolean isTakenOver() {
+    return takenOver;
   }
 
   long nanos() {
@@ -127,16 +134,14 @@ public final class SealProgress {
   /** The piece spares a new owner so much time. */
   synchronized void save(SealEntry.Piece piece, long sparedNanos) {
     Build build = builds.get(piece.store());
-    if (savesFiles && build != null) {
+    if (savesPieces && build != null) {
       build.unsavedSinceNanos += sparedNanos;
       log.add(piece);
     }
   }
 
   synchronized void save(SealEntry.Whole part) {
-    if (savesFiles) {
-      builds.remove(part.store());
-      log.add(part);
-    }
+    builds.remove(part.store());
+    log.add(part);
   }
 }

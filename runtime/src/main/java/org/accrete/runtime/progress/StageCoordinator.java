@@ -269,6 +269,9 @@ final class StageCoordinator {
   }
 
   private void seal(Wave wave, WaveReport report, long nowNanos) {
+    if (!order.plan().hasUniqueFixpoint()) {
+      checkpointed = report.workload().checkpointed();
+    }
     if (report.counts().sealed() < partitions) {
       return;
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -61,6 +62,7 @@ public final class CheckpointReceiver implements Agent {
 
   private final Map<Slot, Incoming> incoming = new HashMap<>();
   private final Set<Slot> caughtUp = ConcurrentHashMap.newKeySet();
+  private final Set<Slot> behindInSeal = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ClusterOrders orders;
   private @Nullable ClusterOrders applied;
   private @Nullable Set<Long> running;
@@ -94,6 +96,11 @@ public final class CheckpointReceiver implements Agent {
   /** Whether this node has caught up with the partition since it became its backup. */
   public boolean holds(long stage, int partition) {
     return caughtUp.contains(new Slot(stage, partition));
+  }
+
+  /** Whether the owner's seal has got far beyond what this node has of it. */
+  public boolean isBehindInSeal(long stage, int partition) {
+    return behindInSeal.contains(new Slot(stage, partition));
   }
 
   @Override
@@ -135,8 +142,10 @@ public final class CheckpointReceiver implements Agent {
       checkpoints.retain(stages);
     }
     incoming.keySet().removeIf(slot -> !stages.contains(slot.stage()));
-    caughtUp.removeIf(
-        slot -> !stages.contains(slot.stage()) || !isBackupOf(current, slot.partition()));
+    Predicate<Slot> isOver =
+        slot -> !stages.contains(slot.stage()) || !isBackupOf(current, slot.partition());
+    caughtUp.removeIf(isOver);
+    behindInSeal.removeIf(isOver);
     applied = current;
     running = stages;
     return stages;
@@ -189,7 +198,7 @@ public final class CheckpointReceiver implements Agent {
       current.early.put(chunk.number(), chunk);
     }
     try {
-      appendInOrder(slot, current);
+      appendInOrder(current);
       return new CheckpointMessage.Stored(stream, current.stored);
     } catch (IOException e) {
       current.refused = true;
@@ -197,12 +206,19 @@ public final class CheckpointReceiver implements Agent {
     }
   }
 
-  private void appendInOrder(Slot slot, Incoming current) throws IOException {
+  private void noteEffect(Stream stream, boolean catchesUp) {
+    Slot subject = new Slot(stream.stage(), stream.subject());
+    if (stream.partition() != stream.subject()) {
+      var _ = catchesUp ? behindInSeal.remove(subject) : behindInSeal.add(subject);
+    } else if (catchesUp) {
+      caughtUp.add(subject);
+    }
+  }
+
+  private void appendInOrder(Incoming current) throws IOException {
     for (Chunk next; (next = current.early.remove(current.stored)) != null; current.stored++) {
       checkpoints.append(current.stream, next.bytes());
-      if (next.effect() == Chunk.Effect.CATCHES_UP) {
-        caughtUp.add(slot);
-      }
+      noteEffect(current.stream, next.effect() == Chunk.Effect.CATCHES_UP);
       if (next.effect() != Chunk.Effect.NONE) {
         checkpoints.supersedeEarlier(current.stream);
       }

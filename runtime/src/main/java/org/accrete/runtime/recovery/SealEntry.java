@@ -9,8 +9,12 @@ public sealed interface SealEntry {
 
   Part file();
 
-  /** A store's part. */
-  record Whole(int store, Part file, Statistics statistics) implements SealEntry {}
+  /**
+   * A store's part.
+   *
+   * @param frozenAt what the partition called the rows that the part was made from
+   */
+  record Whole(int store, Part file, Statistics statistics, int frozenAt) implements SealEntry {}
 
   /**
    * The results of some of a reduction's groups, which are numbered in the order of their keys.

@@ -94,12 +94,19 @@ public final class SealLog {
     }
   }
 
-  /** Sends a chunk now and then, if there is news. */
-  public void step(long unsavedNanos, long nowNanos) {
+  /**
+   * Sends a chunk now and then, if there is news. It also tells a node that is to take the
+   * partition over whether that would undo little: it must have every file, and the rest must be
+   * {@code quickToRedo}.
+   */
+  public void step(long unsavedNanos, boolean quickToRedo, long nowNanos) {
     window.checkSilence(nowNanos);
     if (copied == null) {
       List<SealEntry> next = entries.stream().skip(listed).limit(ENTRIES_PER_CHUNK).toList();
       copied = FutureLists.allOf(next.stream().map(this::copy).toList());
+    }
+    if (!backups.isEmpty() && !window.hasBegun() && !copied.isDone()) {
+      send(new Listing(List.of(), unsavedNanos), Chunk.Effect.NONE, nowNanos);
     }
     if (backups.isEmpty() || window.isFull() || nowNanos - dueNanos < 0 || !copied.isDone()) {
       return;
@@ -108,12 +115,17 @@ public final class SealLog {
     copied = null;
     if (!news.entries().isEmpty() || unsavedNanos != listedUnsavedNanos) {
       listed += news.entries().size();
-      listedUnsavedNanos = unsavedNanos;
       boolean isAll = listed == entries.size();
       dueNanos = nowNanos + (isAll ? GAP_NANOS : 0);
-      Chunk.Effect effect = isAll ? Chunk.Effect.COMPLETES_CHECKPOINT : Chunk.Effect.NONE;
-      window.add(stream, effect, Codec.encode(Listing.class, news), nowNanos);
+      Chunk.Effect whole =
+          quickToRedo ? Chunk.Effect.CATCHES_UP : Chunk.Effect.COMPLETES_CHECKPOINT;
+      send(news, isAll ? whole : Chunk.Effect.NONE, nowNanos);
     }
+  }
+
+  private void send(Listing news, Chunk.Effect effect, long nowNanos) {
+    listedUnsavedNanos = news.unsavedNanos();
+    window.add(stream, effect, Codec.encode(Listing.class, news), nowNanos);
   }
 
   private CompletableFuture<SealEntry> copy(SealEntry entry) {

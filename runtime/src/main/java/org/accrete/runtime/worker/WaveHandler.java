@@ -51,7 +51,7 @@ final class WaveHandler {
     for (OwnedPartition owned : partitions) {
       advanceCheckpoints(owned, wave, assignment.order.rewinds());
       if (sealing) {
-        problems = problems.plus(seal(owned, inTurn, assignment));
+        problems = problems.plus(seal(owned, wave, inTurn, assignment));
       }
       if (!sealing && owned.checkpointSender.lacksRoom()) {
         problems = problems.plus(WaveReport.failed(diagnoser.refusedCheckpoints()));
@@ -78,8 +78,9 @@ final class WaveHandler {
   }
 
   /** A part that could not be built ends the task. One that could not be written can be retried. */
-  private WaveReport seal(OwnedPartition owned, boolean inTurn, StageAssignment assignment) {
-    owned.seal(inTurn);
+  private WaveReport seal(
+      OwnedPartition owned, Wave wave, boolean inTurn, StageAssignment assignment) {
+    owned.seal(wave, inTurn);
     return switch (owned.sealJob().flatMap(SealJob::failure).orElse(null)) {
       case null -> WaveReport.NONE;
       case MemoryExhausted exhausted -> throw exhausted;

@@ -26,6 +26,7 @@ import org.accrete.core.table.Part;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.Engine;
+import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.port.RuntimeLimits;
 
 /** One life of one node: a real {@link Engine}, and its seams. */
@@ -38,6 +39,9 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   final Engine engine;
   final FakeMemory memory = new FakeMemory();
   final FakeCheckpointStorage disk;
+
+  /** Whether seals that are to begin from now on never get a thread. */
+  boolean holdsSeals;
 
   private final EngineCluster cluster;
   private final List<Agent> agents = new ArrayList<>();
@@ -103,7 +107,9 @@ final class FakeNode implements Scheduler, Network, PartStorage {
 
   @Override
   public void compute(Runnable task) {
-    tasks.add(task);
+    if (!holdsSeals || task.getClass().getNestHost() != SealQueue.class) {
+      tasks.add(task);
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.Phase;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,24 @@ final class LongSealTest {
       spread(g, s) :- row(g, _), s = stddev x * x : { row(g, x) }.
       """;
 
-  private final EngineCluster cluster = cluster();
+  private static final String ORDERED =
+      """
+      .decl sorted(a: number, b: number) .output sorted(order="a desc")
+      sorted(x * 7919 % 1000003, x) :- x = range(0, 60000).
+      """;
+  private static final String COMPONENTS =
+      """
+      .decl edge(x: number, y: number)
+      edge(x * 37 % 10007, (x + 1) * 37 % 10007) :- x = range(0, 9000), x % 70 != 69.
+      .decl cc(x: number, min label: number) .output cc
+      cc(x, x), cc(y, y) :- edge(x, y).
+      cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
+      """;
+  private static final PlannerThresholds FLOODED = new PlannerThresholds(0, 40, 2, 0, 4, 0);
+
+  private EngineCluster cluster = cluster();
+  private PlannerThresholds thresholds = PlannerThresholds.DEFAULT;
+  private boolean wasTroubled;
   private int filesBefore;
   private int filesAfter;
 
@@ -92,6 +110,118 @@ final class LongSealTest {
     assertTrue(filesAfter <= 2, filesAfter + " files were built again");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void crashesKeepTheSealOfALongFlood(int crashes) {
+    sealLongFlood(() -> {
+      filesBefore = files();
+      for (int node = 1; node <= crashes; node++) {
+        crashAndSealAgain(node);
+      }
+      assertEquals(filesBefore, files());
+    });
+  }
+
+  @Test
+  void aFloodThatFindsAnotherFixpointTakesNoPartOfTheFirst() {
+    sealLongFlood(() -> {
+      FakeCheckpointStorage disk = cluster.node(Names.node(2)).disk;
+      long stage = cluster.coordinators.stage().orElseThrow();
+      disk.streams(stage, 1).forEach(disk::delete);
+      filesBefore = cluster.tables.buildsOf(1);
+      crashAndSealAgain(1);
+      assertTrue(cluster.tables.buildsOf(1) > filesBefore);
+    });
+  }
+
+  /** The trouble comes when the first flood has been old, and its parts have long been built. */
+  private void sealLongFlood(Runnable trouble) {
+    thresholds = FLOODED;
+    run(
+        COMPONENTS,
+        () -> {
+          if (!wasTroubled && !cluster.coordinators.plan().hasUniqueFixpoint()) {
+            wasTroubled = true;
+            holdSealOfOldStage();
+            await(seen -> seen.phase() == Phase.SEALING);
+            runFor(15);
+            trouble.run();
+            cluster.inTransit.release("parts " + Names.partition(0));
+          }
+        });
+    assertTrue(wasTroubled);
+  }
+
+  private void holdSealOfOldStage() {
+    cluster.inTransit.hold("parts " + Names.partition(0));
+    cluster.coordinators.setSuspended(true);
+    for (int second = 0; second < 40; second++) {
+      cluster.delay(SECOND);
+      cluster.tick();
+    }
+    cluster.coordinators.setSuspended(false);
+  }
+
+  private void crashAndSealAgain(int node) {
+    cluster.crash(Names.node(node));
+    // A partition takes no new rows until its parts are durable.
+    cluster.inTransit.release("parts " + Names.partition(0));
+    cluster.tick();
+    cluster.inTransit.hold("parts " + Names.partition(0));
+    await(seen -> seen.epoch() == node + 1 && seen.phase() == Phase.SEALING);
+    runFor(15);
+  }
+
+  private int files() {
+    return IntStream.range(0, PlannedQuery.PARTITIONS).map(cluster.tables::buildsOf).sum();
+  }
+
+  @Test
+  void theLastCheckpointOfAnOrderingDoesNotWaitForItsSeal() {
+    cluster = UnsavedWorkTest.cluster(3, 64);
+    run(
+        ORDERED,
+        () -> {
+          if (cluster.coordinators.plan().title().startsWith("order of")) {
+            wasTroubled = true;
+            holdSealOfOldStage();
+            cluster.node(Names.node(1)).holdsSeals = true;
+            await(seen -> seen.phase() == Phase.SEALING);
+            runFor(10);
+            cluster.crash(Names.node(1));
+            runFor(1);
+            var rewound = (FakeCoordinators.Rewound) cluster.coordinators.events.getFirst();
+            assertEquals(Generation.EVERYTHING, rewound.rewind().point());
+            cluster.inTransit.release("parts " + Names.partition(0));
+          }
+        });
+    assertTrue(wasTroubled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPartitionIsHandedOverInASealOnlyWithTheFilesThatItHasFinished(boolean areCopied) {
+    run(
+        TEN_OUTPUTS,
+        () -> {
+          if (!areCopied) {
+            cluster.inTransit.hold("runs");
+          }
+          holdSealOfOldStage();
+          cluster.coordinators.announceHandover(1, true);
+          runFor(20);
+          assertEquals(
+              areCopied, cluster.node(Names.node(2)).engine.oldestUncheckpointed(1).isEmpty());
+          if (!areCopied) {
+            cluster.inTransit.release("runs");
+            runFor(5);
+          }
+          cluster.coordinators.handOver(1);
+          cluster.inTransit.release("parts " + Names.partition(0));
+        });
+    assertEquals(10, cluster.tables.buildsOf(1));
+  }
+
   @Test
   void sealingThatWasNotSavedCountsAsRedoing() {
     // Each of the node's three partitions has built ten parts.
@@ -130,8 +260,8 @@ final class LongSealTest {
   private void run(String text, Runnable trouble) {
     var program = Compiler.compile("seal.dl", text);
     assertEquals(
-        new PlannedQuery(cluster()).run(program, PlannerThresholds.DEFAULT, _ -> {}),
-        new PlannedQuery(cluster).run(program, PlannerThresholds.DEFAULT, _ -> trouble.run()));
+        new PlannedQuery(cluster()).run(program, thresholds, _ -> {}),
+        new PlannedQuery(cluster).run(program, thresholds, _ -> trouble.run()));
   }
 
   /** Tasks may take further time. */
