@@ -13,8 +13,9 @@ that may lack rows, reads a merged column of one, or reads one that is now empty
 program would, so no check fails falsely. `halo` now depends on `scale`, and `tree_main_progenitor` on `halo`.
 
 The test exempted `sublink-trees` with `.only descendant`, which so still ended every tree at a snapshot without particles. That output now depends on `catalogue`, and the exemption is gone.
+A tester of abf34d95 found the same in `gadget4-trees` and `overlap-trees`, where `descendant` is no output, so that the test had not tried it. It now depends on `scale` and `catalogue` there too.
 
-**Cost.** A query with `.only` runs more checks. With a `-trees` program it needs `scale`.
+**Cost.** A query with `.only` runs more checks. With a `-trees` program it needs `scale` and `catalogue`.
 
 **Test.** `LinkerTest.choosingOutputsKeepsThePartOfACheckThatNeedsNoOtherInput` and
-`LibraryByReferenceTest.choosingAnOutputKeepsItsProgramsChecks`, which tries the outputs of every library program.
+`LibraryByReferenceTest.choosingAnOutputKeepsItsProgramsChecks`, which tries the outputs of every library program, with `soDoesChoosingTheDescendantsOfATreeProgram`.

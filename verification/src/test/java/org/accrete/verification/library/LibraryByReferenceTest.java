@@ -175,6 +175,15 @@ final class LibraryByReferenceTest extends LibraryAnswers {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"gadget4-trees", "overlap-trees", "sublink-trees"})
+  void soDoesChoosingTheDescendantsOfATreeProgram(String name) {
+    String text = ".include \"%s\"\n".formatted(name);
+    assertEquals(
+        checks(Compiler.compile("whole.dl", text)),
+        checks(Compiler.compile("part.dl", text + ".only descendant")));
+  }
+
   private static List<String> checks(Program program) {
     return program.relations().stream()
         .flatMap(relation -> relation.assertion().stream())
