@@ -108,6 +108,7 @@ public final class NodeProcess implements AutoCloseable {
     DataFolder folder = own(ClusterCreation.open(settings.data(), port.lineage()));
     MoveMarker.enter(folder, credentials, addresses, settings.advertise());
     NodeId self = settings.self();
+    ClusterCreation.requireNamed(folder, self);
     CoordinatorRecord identity =
         own(new CoordinatorRecord(folder, settings.credentials(), self, fence::check));
     TcpTransport transport =

@@ -75,7 +75,8 @@ final class InProcessCluster implements AutoCloseable {
     ClusterCreation.init(
         folder(root, coordinators.getFirst()),
         new Credentials(root.resolve("credentials")),
-        coordinators.stream().map(NodeId::new).toList());
+        coordinators.stream().map(NodeId::new).toList(),
+        false);
   }
 
   /** Recovers from the folder of a node, with every node stopped. */

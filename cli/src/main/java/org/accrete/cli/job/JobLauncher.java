@@ -179,7 +179,7 @@ public final class JobLauncher {
             IntStream.range(0, plan.firstCoordinators())
                 .mapToObj(node -> new NodeId(JobPlan.nodeName(node)))
                 .toList();
-        var _ = ClusterCreation.init(plan.data(0), folder.credentials(), coordinators);
+        var _ = ClusterCreation.init(plan.data(0), folder.credentials(), coordinators, true);
       }
       Credentials.createWithTls(folder.credentials().folder());
       Map<String, String> addresses = new HashMap<>();

@@ -16,7 +16,7 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
   /** Makes the cluster, unless credentials or some node's folder show that there is one. */
   void initIfAbsent() throws IOException {
     if (!credentials().exist() && !anyFolderHasACluster()) {
-      ClusterCreation.init(firstCoordinator(), credentials(), coordinators());
+      ClusterCreation.init(firstCoordinator(), credentials(), coordinators(), false);
     }
   }
 

@@ -66,6 +66,16 @@ public record FirstLog(Path folder, long cluster) {
     }
   }
 
+  /** Those that it names, once it is installed. None, if the folder has a later list. */
+  public List<NodeId> coordinators() throws IOException {
+    return new LogFolder(folder)
+        .storedConfiguration().stream()
+            .filter(entry -> entry.getIndex() == INDEX)
+            .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+            .map(peer -> RatisIds.node(peer.getId()))
+            .toList();
+  }
+
   public void finish() throws IOException {
     FileUtils.deleteFully(staged().root());
   }

@@ -33,11 +33,9 @@ public final class ClusterCreation {
 
   private ClusterCreation() {}
 
-  /**
-   * Makes an empty cluster, with no certificate yet, and returns its id. The folder is one of the
-   * coordinators'.
-   */
-  public static long init(Path data, Credentials credentials, List<NodeId> coordinators)
+  /** Makes an empty cluster, and returns its id. The folder is one of the coordinators'. */
+  public static long init(
+      Path data, Credentials credentials, List<NodeId> coordinators, boolean withTls)
       throws IOException {
     if (credentials.exist()) {
       throw new IOException(
@@ -60,7 +58,8 @@ public final class ClusterCreation {
           lineage,
           1,
           new Moves(credentials).latest().nodesAt(coordinators),
-          FirstState.ofNewCluster(lineage.cluster()));
+          FirstState.ofNewCluster(lineage.cluster()),
+          withTls);
       return lineage.cluster();
     }
   }
@@ -81,9 +80,8 @@ public final class ClusterCreation {
     ClusterLineage lineage = new ClusterLineage(drawId(), replaced);
     try (DataFolder folder = lock(data, lineage)) {
       LogEntry first = FirstState.recoveredFrom(survivor.state(), lineage.cluster(), coordinators);
-      begin(folder, credentials, lineage, firstTerm(survivor, lineage), coordinators, first);
+      begin(folder, credentials, lineage, firstTerm(survivor, lineage), coordinators, first, true);
     }
-    Credentials.createWithTls(credentials.folder());
     return lineage.cluster();
   }
 
@@ -104,6 +102,22 @@ public final class ClusterCreation {
     } catch (IOException e) {
       folder.close();
       throw e;
+    }
+  }
+
+  /** Refuses a node whose first log does not name it, since no coordinator could then get that. */
+  public static void requireNamed(DataFolder folder, NodeId self) throws IOException {
+    HistoryPosition seen = folder.identity().lastSeen().position();
+    List<NodeId> named =
+        seen.version() == 0
+            ? new FirstLog(folder.consensus(), seen.cluster()).coordinators()
+            : List.of();
+    if (!named.isEmpty() && !named.contains(self)) {
+      throw new IOException(
+          ("it has the cluster's first log, whose coordinators are %s, and this node is %s. Start"
+                  + " it at one of those addresses, or run `accrete recover` with this one among"
+                  + " --coordinators")
+              .formatted(named, self));
     }
   }
 
@@ -171,11 +185,12 @@ public final class ClusterCreation {
       ClusterLineage lineage,
       long term,
       List<NodeId> coordinators,
-      LogEntry first)
+      LogEntry first,
+      boolean withTls)
       throws IOException {
     new FirstLog(folder.consensus(), lineage.cluster())
         .stage(term, coordinators, out -> StoredCodec.write(LogEntry.class, first, out));
-    credentials.renew(lineage);
+    credentials.renew(lineage, withTls);
     changeOver(folder, lineage.cluster());
   }
 

@@ -12,6 +12,8 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.Member;
+import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.SurvivingLog;
 import org.accrete.server.process.CoordinatorRecord;
 import org.accrete.server.process.DataFolder;
@@ -99,6 +101,17 @@ public record Survivor(
   /** When the last decision was made, by its leader's clock. */
   public Instant decidedAt() {
     return Instant.ofEpochMilli(state.time().wallMillis());
+  }
+
+  /** The node that last ran on the folder, if the log says. */
+  public Optional<NodeId> node() throws IOException {
+    Optional<String> folder = DataFolder.idOf(data);
+    return state.edits().puts().stream()
+        .filter(Member.class::isInstance)
+        .map(Member.class::cast)
+        .filter(member -> folder.equals(Optional.of(member.identity().folder())))
+        .max(Comparator.comparing(Member::live))
+        .map(Member::id);
   }
 
   public List<String> datasets() {

@@ -4,12 +4,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.LastSeen;
@@ -20,6 +21,7 @@ import org.accrete.server.security.OwnerOnly;
 public final class DataFolder implements AutoCloseable {
 
   private static final String ID_PREFIX = "folder-id.";
+  private static final Pattern ID = Pattern.compile(Pattern.quote(ID_PREFIX) + "(.*)");
   private static final String TABLES = "store";
 
   private final Path root;
@@ -92,10 +94,9 @@ public final class DataFolder implements AutoCloseable {
    * CoordinatorRecord} has, and so does every old copy of it.
    */
   public String id(NodeId self) throws IOException {
-    try (DirectoryStream<Path> markers = Files.newDirectoryStream(root, ID_PREFIX + "*")) {
-      for (Path marker : markers) {
-        return marker.toFile().getName().substring(ID_PREFIX.length());
-      }
+    Optional<String> drawn = idOf(root);
+    if (drawn.isPresent()) {
+      return drawn.get();
     }
     UUID id =
         identity.lastSeen().position().hasCluster()
@@ -104,6 +105,11 @@ public final class DataFolder implements AutoCloseable {
     Files.createFile(root.resolve(ID_PREFIX + id));
     FolderSync.names(root);
     return id.toString();
+  }
+
+  /** A folder's {@link #id}, if it has one yet. */
+  public static Optional<String> idOf(Path root) throws IOException {
+    return FolderListing.matching(root, ID).stream().findFirst().map(name -> name.group(1));
   }
 
   /** Makes this a folder of another cluster, and keeps its tables. */

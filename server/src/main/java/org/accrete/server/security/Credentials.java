@@ -36,11 +36,11 @@ public record Credentials(Path folder) {
   }
 
   /**
-   * Draws a new secret for the cluster that the lineage names, and deletes the key for TLS. Secret
-   * and lineage are one file, which is replaced last, so no crash leaves an old secret with a new
-   * id.
+   * Draws a new secret for the cluster that the lineage names, and replaces or deletes the key for
+   * TLS. Secret and lineage are one file, which is replaced last, so no crash leaves an old secret
+   * with a new id.
    */
-  public void renew(ClusterLineage lineage) throws IOException {
+  public void renew(ClusterLineage lineage, boolean withTls) throws IOException {
     Credentials draft =
         new Credentials(Files.createTempDirectory(OwnerOnly.folder(folder), "draft"));
     writeOnce(
@@ -51,8 +51,15 @@ public record Credentials(Path folder) {
                     .map(HistoryPosition::format))
             .collect(Collectors.joining("\n")));
     create(draft.folder());
+    if (withTls) {
+      Tls.generate(draft);
+    }
     Files.deleteIfExists(certificate());
     Files.deleteIfExists(keyStore());
+    if (withTls) {
+      Files.move(draft.keyStore(), keyStore());
+      Files.move(draft.certificate(), certificate());
+    }
     Files.move(draft.operatorTokenFile(), operatorTokenFile(), StandardCopyOption.ATOMIC_MOVE);
     sync(folder);
     Files.move(draft.secretFile(), secretFile(), StandardCopyOption.ATOMIC_MOVE);

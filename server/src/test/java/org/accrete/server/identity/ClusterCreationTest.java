@@ -41,7 +41,7 @@ class ClusterCreationTest {
     this.root = root;
     data = root.resolve("data");
     credentials = new Credentials(root.resolve("credentials"));
-    first = ClusterCreation.init(data, credentials, COORDINATORS);
+    first = ClusterCreation.init(data, credentials, COORDINATORS, false);
   }
 
   /** The steps are those of a recovery, of which the second replaces the credentials. */
@@ -54,7 +54,7 @@ class ClusterCreationTest {
         COORDINATORS,
         out -> StoredCodec.write(LogEntry.class, FirstState.ofNewCluster(NEXT), out));
     if (steps > 1) {
-      credentials.renew(new ClusterLineage(NEXT, List.of(first)));
+      credentials.renew(new ClusterLineage(NEXT, List.of(first)), false);
     }
     if (steps > 2) {
       log.install();
@@ -182,5 +182,12 @@ class ClusterCreationTest {
 
   private static String marker(long cluster) {
     return "format-8.cluster-" + HistoryPosition.format(cluster);
+  }
+
+  /** The secret is what makes the cluster, and a second `init` is refused once it is there. */
+  @Test
+  void aSecretNeverTakesEffectWithoutItsKey() throws IOException {
+    credentials.renew(new ClusterLineage(NEXT, List.of(first)), true);
+    assertTrue(credentials.haveTls());
   }
 }

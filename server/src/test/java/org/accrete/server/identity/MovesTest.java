@@ -31,7 +31,7 @@ class MovesTest {
   MovesTest(@TempDir Path root) throws IOException {
     this.root = root;
     moves = new Moves(credentials("keys"));
-    ClusterCreation.init(root.resolve("data"), moves.credentials(), List.of(A, B));
+    ClusterCreation.init(root.resolve("data"), moves.credentials(), List.of(A, B), false);
   }
 
   @Test

@@ -96,7 +96,11 @@ class RecoverTest {
     String address = "127.0.0.1:" + shell.reservePort();
     String own =
         " --data cluster/node0 --credentials cluster/credentials --coordinators " + address;
-    shell.json("recover" + own);
+    assertTrue(shell.json("recover" + own).toString().contains("not among the coordinators"));
+    shell
+        .script(
+            "timeout 60 accrete node --memory 512M --listen 127.0.0.1:" + shell.reservePort() + own)
+        .expect(2, "the cluster's first log");
     Process node = shell.start("node --threads 1 --memory 512M --listen " + address + own);
     try {
       Shell client =

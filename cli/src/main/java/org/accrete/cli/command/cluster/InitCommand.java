@@ -62,8 +62,7 @@ public final class InitCommand extends Subcommand {
         new Credentials(credentials != null ? credentials : UserHome.credentialsFor(coordinators));
     String cluster;
     try {
-      cluster = HistoryPosition.format(ClusterCreation.init(data, made, ids(coordinators)));
-      Credentials.createWithTls(made.folder());
+      cluster = HistoryPosition.format(ClusterCreation.init(data, made, ids(coordinators), true));
     } catch (IOException e) {
       throw CommandFailure.badInput(e.getMessage() + ".");
     }

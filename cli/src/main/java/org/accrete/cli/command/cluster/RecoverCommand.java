@@ -219,6 +219,13 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
           "This log is from before the recovery that made cluster %s, and has nothing of that cluster. If that cluster has run, use one of its logs."
               .formatted(HistoryPosition.format(lineage.cluster())));
     }
+    survivor
+        .node()
+        .filter(node -> !coordinators.isEmpty() && !coordinators.contains(node))
+        .ifPresent(node ->
+            cautions.add(
+                "This folder was that of %s, which is not among the coordinators %s. Its node can start only as one of them."
+                    .formatted(node, coordinators)));
     List<NodeId> keptOut = FirstState.keptOut(survivor.state(), coordinators);
     if (!keptOut.isEmpty()) {
       cautions.add(
