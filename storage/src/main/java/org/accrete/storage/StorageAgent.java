@@ -92,7 +92,8 @@ final class StorageAgent implements Agent {
             files,
             local,
             downloads,
-            new PartMerger(files, memory, io.chunking(), runLimits));
+            new PartMerger(files, memory, io.chunking(), runLimits),
+            tuning.mostSearches());
     uploads = new PartUploads(io, files, local, fetcher);
     scrubber = new Scrubber(io, files, local, tuning.scrubAfterSeconds());
     chunkServer = new ChunkServer(io, files, local, uploads, scrubber::suspect);
@@ -168,9 +169,8 @@ final class StorageAgent implements Agent {
     if (!next.placement().equals(previous.placement())) {
       gc.placementChanged();
     }
-    if (!next.hosts().equals(previous.hosts()) || !next.sick().equals(previous.sick())) {
-      downloads.nodesChanged();
-    }
+    fetcher.manifestChanged(
+        !next.hosts().equals(previous.hosts()) || !next.sick().equals(previous.sick()));
   }
 
   void demand(Part part) {

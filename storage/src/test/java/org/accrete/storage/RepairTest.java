@@ -244,6 +244,30 @@ class RepairTest {
     assertEquals(Set.of(), cluster.node(2).storage.report().incompleteTables());
   }
 
+  /** Newer tables are fetched first, and a node searches for only so many parts at a time. */
+  @Test
+  void manyLostPartsHideNoOtherAndAreFetchedWhenTheirHolderReturns() {
+    cluster.place(0, 1, 2);
+    cluster.runUntil(() -> cluster.holders(part).contains(2));
+    cluster.node(2).kill();
+    cluster.place(0, 1);
+    List<Part> lost = cluster.commitMany(4 * StorageCluster.MOST_SEARCHES);
+    cluster.irreplaceable.addAll(cluster.committed.keySet());
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.node(2).restart();
+    cluster.place(3);
+    Storage owner = cluster.node(3).storage;
+    cluster.runUntil(() -> owner.report().repairedPartitions().contains(0));
+
+    assertTrue(cluster.holders(part).contains(3));
+    assertEquals(Set.copyOf(lost), owner.report().unavailable());
+    cluster.node(1).restart();
+    cluster.announce();
+    cluster.runUntil(() -> owner.report().completePartitions().contains(0));
+    assertEquals(Set.of(), owner.report().unavailable());
+  }
+
   @Test
   void aDroppedTableIsDeleted() {
     cluster.committed.clear();

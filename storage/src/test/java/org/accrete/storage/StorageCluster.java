@@ -41,9 +41,12 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableImage;
 import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.message.Chunking;
 
 /** Storage agents on one thread and a virtual clock, over a network that loses and reorders. */
 final class StorageCluster {
+  static final int MOST_SEARCHES = 32;
+
   private static final int CHUNK_BYTES = 100;
   private static final int LONGEST_DELAY_NANOS = 3_000_000;
 
@@ -199,6 +202,21 @@ final class StorageCluster {
     return part;
   }
 
+  /** A table of so many small parts. */
+  List<Part> commitMany(int count) {
+    Part first = invent(8);
+    List<Part> parts = new ArrayList<>();
+    for (int ordinal = 0; ordinal < count; ordinal++) {
+      parts.add(new Part(first.table(), 0, ordinal, 1, first.bytes(), first.checksum()));
+      contents.put(parts.getLast(), contents.get(first));
+      await(publish(0, parts.getLast()));
+    }
+    committed.put(first.table(), parts);
+    open.remove(first.table());
+    announce();
+    return parts;
+  }
+
   /** The nodes whose disks would still have the part after a power cut. */
   List<Integer> holders(Part part) {
     return IntStream.range(0, members.size())
@@ -308,7 +326,8 @@ final class StorageCluster {
           this,
           disk,
           new NativeMemory(),
-          StorageTuning.withChunksOf(CHUNK_BYTES),
+          new StorageTuning(
+              new Chunking(CHUNK_BYTES), StorageTuning.DEFAULT.scrubAfterSeconds(), MOST_SEARCHES),
           RunLimits.DEFAULT);
     }
 

@@ -102,6 +102,10 @@ public final class Download {
     return ended;
   }
 
+  boolean hasSource() {
+    return source != null && awaitsSickSince.isEmpty();
+  }
+
   boolean hasNoSource() {
     return !writing
         && ((source == null && search.isExhausted())

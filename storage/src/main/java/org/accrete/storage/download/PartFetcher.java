@@ -48,6 +48,8 @@ public final class PartFetcher {
   private final LocalParts local;
   private final DownloadScheduler downloads;
   private final PartMerger merger;
+  private final LostParts lost;
+  private final int mostSearches;
   private final Map<Part, FetchRequest> requests = new LinkedHashMap<>();
 
   /** The runs that merges are waiting for. */
@@ -61,13 +63,16 @@ public final class PartFetcher {
       PartFiles files,
       LocalParts local,
       DownloadScheduler downloads,
-      PartMerger merger) {
+      PartMerger merger,
+      int mostSearches) {
+    this.mostSearches = mostSearches;
     this.merger = merger;
     this.io = io;
     this.view = view;
     this.files = files;
     this.local = local;
     this.downloads = downloads;
+    lost = new LostParts(io, view);
   }
 
   /** Safe for any thread. */
@@ -82,6 +87,25 @@ public final class PartFetcher {
 
   void repair(Part part) {
     renew(part, Priority.REPAIR);
+  }
+
+  /** Whether nobody had the part a moment ago, so that repair should pass over it. */
+  boolean wasJustDenied(Part part) {
+    return lost.isResting(part);
+  }
+
+  /** {@code nodesChanged} says whether other nodes may have a part than before. */
+  public void manifestChanged(boolean nodesChanged) {
+    if (nodesChanged) {
+      lost.clear();
+      downloads.nodesChanged();
+    }
+    lost.forgetUnwanted();
+  }
+
+  /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
+  int mostSearches() {
+    return mostSearches;
   }
 
   int chunksOf(Part part) {
@@ -118,6 +142,7 @@ public final class PartFetcher {
   /** Makes available a file that the caller claimed and wrote. */
   public void install(Part part, Protection given) {
     local.install(part, given);
+    lost.remove(part);
     if (TemporaryRuns.contains(part)
         || (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES)) {
       local.map(part);
@@ -149,7 +174,7 @@ public final class PartFetcher {
   }
 
   public Set<Part> unavailable() {
-    Set<Part> unavailable = new LinkedHashSet<>();
+    Set<Part> unavailable = new LinkedHashSet<>(lost.all());
     requests.forEach((part, request) -> {
       if (request.download != null && request.download.hasNoSource()) {
         unavailable.add(part);
@@ -159,9 +184,27 @@ public final class PartFetcher {
   }
 
   public void advance() {
+    endSurplusSearches();
     requests.values().removeIf(FetchRequest::advance);
     List.copyOf(wantedRuns).forEach(run -> renew(run, Priority.DEMANDED).startOrContinue());
     wantedRuns.clear();
+  }
+
+  /** Keeps half of repair's slots from being taken by parts that nobody has. */
+  private void endSurplusSearches() {
+    requests.values().stream()
+        .filter(request ->
+            request.priority == Priority.REPAIR
+                && !request.expired
+                && request.download != null
+                && request.download.hasNoSource()
+                && view.isIrreplaceable(request.part.table())
+                && (view.keeps(request.part) || view.keepsCold(request.part)))
+        .skip(mostSearches / 2)
+        .forEach(request -> {
+          lost.add(request.part);
+          request.renewedNanos = io.nanos() - LEASE_NANOS - 1;
+        });
   }
 
   private boolean isStored(Part part) {
@@ -204,6 +247,7 @@ public final class PartFetcher {
     /** Says whether the request is over. */
     boolean advance() {
       if (isStored(part)) {
+        lost.remove(part);
         offerers.forEach(node -> io.send(node, new StorageMessage.Stored(part)));
         offerers.clear();
         if (download != null) {
@@ -213,6 +257,9 @@ public final class PartFetcher {
         } else if (priority != Priority.DEMANDED || local.mapping(part).isPresent()) {
           return true;
         }
+      }
+      if (download != null && download.hasSource()) {
+        lost.remove(part);
       }
       if (io.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
         if (download == null) {

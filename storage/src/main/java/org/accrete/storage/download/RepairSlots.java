@@ -4,9 +4,6 @@ import org.accrete.core.table.Part;
 
 /** Bounds the downloads that one pass over a list of missing parts keeps going. */
 final class RepairSlots {
-  /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
-  static final int MAX_STUCK = 1024;
-
   /** So six large parts are under way at once, and enough small ones to fill repair's window. */
   private static final int MOST_CHUNKS_COUNTED = 4;
 
@@ -20,12 +17,16 @@ final class RepairSlots {
 
   /** Requests the part, and says whether there is a slot for another. */
   boolean request(Part part) {
+    if (fetcher.wasJustDenied(part)) {
+      return true;
+    }
     fetcher.repair(part);
     if (fetcher.isStuck(part)) {
       stuck++;
     } else {
       chunksUnderWay += Math.clamp(fetcher.chunksOf(part), 1, MOST_CHUNKS_COUNTED);
     }
-    return chunksUnderWay < DownloadScheduler.REPAIR_WINDOW_CHUNKS && stuck < MAX_STUCK;
+    return chunksUnderWay < DownloadScheduler.REPAIR_WINDOW_CHUNKS
+        && stuck < fetcher.mostSearches();
   }
 }

@@ -59,7 +59,7 @@ public final class ReplicaRepair {
     // A spare file may be the last copy, and only the node that has it can mend it.
     local.unusable().stream()
         .filter(part -> !view.keeps(part) && !view.keepsCold(part) && view.isCommitted(part))
-        .limit(RepairSlots.MAX_STUCK)
+        .limit(fetcher.mostSearches())
         .forEach(fetcher::repair);
     cold.advance(disk, stagesAreRunning, nowNanos);
     RepairSlots slots = new RepairSlots(fetcher);
