@@ -8,6 +8,9 @@
 
 **Fix.** New work is held back only while all begun work is younger than a tenth of the time that the cluster has waited (`RepartitioningPause`). A long query therefore holds up nobody, and a steady stream is interrupted in the end.
 
-**Cost.** After a large change of size, a query can wait for that tenth. A load waits ten seconds at most, since its client would give up, so longer loads that always overlap can still put repartitioning off.
+**Loads.** At first a new load was held back too, but for ten seconds at most, since its client would give up. Longer loads that always overlapped still put repartitioning off for good.
+A load's blocks lie by no key, so an open load no longer counts as begun work. Only its clustering does, and that waits like any query.
 
-**Tests.** In `RepartitioningTest`, `aClusterThatIsNeverIdleRepartitionsToo` and `noQueryWaitsForALongOneSoThatTheClusterCanRepartition`.
+**Cost.** After a large change of size, a query or the end of a load can wait for that tenth.
+
+**Tests.** In `RepartitioningTest`, `aClusterThatIsNeverIdleRepartitionsToo`, `soDoesOneWhoseLoadsAlwaysOverlap`, `aLoadThatIsOpenHoldsNothingUpAndKeepsItsBlocks` and `noQueryWaitsForALongOneSoThatTheClusterCanRepartition`.

@@ -196,10 +196,12 @@ final class LoadBlocks {
   }
 
   private LoadingTable loadingTable(long table) {
-    return loadingTables.computeIfAbsent(
+    int partitions = state.view().placement().size();
+    return loadingTables.compute(
         table,
-        _ ->
-            new LoadingTable(
-                table, state.view().placement().size(), state.all(LoadedBlock.class, table)));
+        (_, known) ->
+            known != null && known.partitions() == partitions
+                ? known
+                : new LoadingTable(table, partitions, state.all(LoadedBlock.class, table)));
   }
 }

@@ -106,13 +106,8 @@ public final class LoadManager {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
     LoadClustering.check(request);
-    long heldUntilMillis = workingState.millis() + TIMEOUT_MILLIS / 2;
     DeferredReply begun =
-        () ->
-            rebalancer.prepare()
-                    && (!rebalancer.holdsNewWork() || workingState.millis() > heldUntilMillis)
-                ? Optional.of(open(caller, request))
-                : Optional.empty();
+        () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
     return begun.within(
         workingState, TIMEOUT_MILLIS, () -> unavailable("the cluster is still forming"));
   }

@@ -17,7 +17,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 
-/** One table of an open load. A new leader rebuilds it from the committed blocks. */
+/** One table of an open load. It is rebuilt from its blocks for a new leader, or new partitions. */
 final class LoadingTable {
   private static final double MOST_SHARES = 1.5;
 
@@ -35,6 +35,10 @@ final class LoadingTable {
     this.blocksByPartition = new int[partitions];
     this.rowsByPartition = new long[partitions];
     committed.forEach(this::add);
+  }
+
+  int partitions() {
+    return blocksByPartition.length;
   }
 
   boolean has(int block) {

@@ -98,15 +98,9 @@ public final class Rebalancer {
         && !Repartitioning.isDraining(state.view());
   }
 
-  /** Whether new loads should wait a little, so that the cluster can repartition. */
-  public boolean holdsNewWork() {
-    return pause.isOn();
-  }
-
-  /** The same for a query. Those of a load or a refresh are part of older work. */
+  /** Whether a query should wait, so that the cluster can repartition. A refresh is older work. */
   public boolean holds(SubmissionEntry query) {
     return pause.isOn()
-        && !query.isClustering()
         && query.target().refreshed().isEmpty()
         && !Repartitioning.hasBegun(query.query(), state);
   }

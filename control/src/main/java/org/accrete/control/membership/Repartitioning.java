@@ -11,6 +11,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
@@ -45,13 +46,18 @@ final class Repartitioning {
     return partitions > MOST_EXCESS * Placement.partitionsFor(live);
   }
 
-  /** The queries, loads and refreshes that have begun something that depends on the number. */
+  /**
+   * The queries, loads and refreshes that have begun something that depends on the number. A load's
+   * blocks lie by no key, so only its clustering does.
+   */
   static List<EntryKey> begunWork(Catalogue state) {
     return Stream.of(
             state.all(SealedWork.class).stream().filter(work -> hasBegun(work.query(), state)),
             state.all(RefreshEntry.class).stream().filter(refresh -> !refresh.work().isEmpty()),
             state.all(LoadEntry.class).stream()
-                .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED))
+                .filter(load ->
+                    load.phase() == LoadEntry.Phase.CLOSING
+                        && state.find(QueryOutcome.class, load.query()).isPresent()))
         .flatMap(entries -> entries.map(CatalogueEntry::key))
         .toList();
   }

@@ -20,9 +20,11 @@ import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.FixedPartitions;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.ReplicaSet;
+import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Route;
@@ -52,6 +54,72 @@ class RepartitioningTest extends QueryScenario {
       running = next;
     }
     assertNotEquals(4, cluster.state().view().placement().size());
+  }
+
+  /** Each load takes half a minute to cluster, and the next is closed before it ends. */
+  @Test
+  void soDoesOneWhoseLoadsAlwaysOverlap() {
+    cluster.clusters = false;
+    long running = closedLoad(0);
+    cluster.partitions = 0;
+    takeOverAfter(List.of(), List.of(new FixedPartitions(4).key()));
+    for (int turn = 1; turn < 40 && cluster.state().view().placement().size() == 4; turn++) {
+      long next = closedLoad(turn);
+      cluster.pass(15_000);
+      finishLoad(running);
+      running = next;
+    }
+    assertNotEquals(4, cluster.state().view().placement().size());
+    finishLoad(running);
+  }
+
+  @Test
+  void aLoadThatIsOpenHoldsNothingUpAndKeepsItsBlocks() {
+    long load = cluster.beginLoad("sea", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.partitions = 0;
+    takeOverAfter(List.of(), List.of(new FixedPartitions(4).key()));
+    cluster.putBlock(load, 1, 10);
+    cluster.pass(20_000);
+    assertNotEquals(4, cluster.state().view().placement().size());
+
+    for (int block = 2; block < 20; block++) {
+      cluster.putBlock(load, block, 10);
+    }
+    cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 20), LeaderReply.Datasets.class);
+    assertEquals(200, cluster.state().rows(cluster.segmentsOf("sea")));
+  }
+
+  private long closedLoad(int number) {
+    LoadRequest request =
+        new LoadRequest(
+            "l" + number,
+            "sea" + number,
+            List.of(EDGE),
+            false,
+            List.of("to"),
+            false,
+            Optional.empty(),
+            Map.of());
+    var begun = cluster.send(new LeaderRequest.BeginLoad(ADA, request));
+    for (int second = 0; second < 20 && begun.get().isEmpty(); second++) {
+      cluster.pass(1_000);
+    }
+    long load = ((LeaderReply.Begun) begun.get().orElseThrow()).load();
+    cluster.putBlock(load, 0, 10);
+    var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
+    return load;
+  }
+
+  private void finishLoad(long load) {
+    long query = cluster.state().get(LoadEntry.class, load).query();
+    for (int second = 0;
+        second < 600 && cluster.state().find(RunningStage.class, query).isEmpty();
+        second++) {
+      cluster.pass(1_000);
+    }
+    seal(stage(query));
+    cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
   }
 
   @Test
