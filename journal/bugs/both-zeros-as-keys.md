@@ -13,8 +13,11 @@ The owner of a sound relation of that shape appends an empty file to it. The ass
 
 **A wrong guess.** We first looked for the two rows in the table's statistics. Their sample has only one row in 16, however small the table.
 
-**Cost.** A query of an old save whose float keys span zero is compiled twice, and counts the rows of each key.
+**Two escapes** were left at first: relations of over 2^20 rows, and those that nothing shows to be saves, as after a restore of an old backup. Both are now examined.
+So that a small query does not read a large relation each time, the leader leaves the assertion out once a complete query has had it. A query that adds rows of its own to the relation proves nothing.
 
-**Still open.** A relation of over 2^20 rows is not examined, since each small query would then read it whole. Nor is one that nothing shows to be a save, as after a restore of an old backup. Neither has a test.
+**Cost.** The first query of such a relation under each leader is compiled twice, and counts the rows of each key, if its float keys span zero. A loaded relation of an old backup is refused too if it has that exact shape.
 
-**Test.** `NegativeZeroUpgradeTest`.
+**What cannot be known.** Release 0.2.0 recorded whatever it restored as a plain load. A relation that it restored is the same, in every stored byte, as a file of those two rows that it loaded, for which both are right.
+
+**Test.** `NegativeZeroUpgradeTest` and `OldSavesTest`.

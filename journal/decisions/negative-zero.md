@@ -39,6 +39,6 @@ because the planner turns a relation of one row into constants, and a query may 
 
 **Two zeros as keys.** A relation that was saved with a `min` or `max` column may have a row for each zero as its key, with different values. A program that declares
 the column in the same way merges them. One that reads it as a plain relation gets both rows. A stored table does not say which column improved, or in which direction,
-so neither a scan nor a conversion can choose the row. Refusing every old table that may hold -0.0 would refuse sound ones. This is [an open bug](../bugs/both-zeros-as-keys.md), and the changelog says to save such a relation again.
+so neither a scan nor a conversion can choose the row. Refusing every old table that may hold -0.0 would refuse sound ones. A query [now fails](../bugs/both-zeros-as-keys.md) if it meets such rows.
 
 **Tests.** `operators.txt`, `zeros` in `corners.dl`, `SilentChangesTest`, and `NegativeZeroUpgradeTest`, which opens a folder that format 3's release wrote.

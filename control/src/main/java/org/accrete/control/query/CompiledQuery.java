@@ -52,7 +52,11 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
   record Binding(Map<String, List<Long>> tables, List<Recipe.Input> read, List<String> unbound) {}
 
   /** A stored relation that an input is read from. */
-  record Source(String dataset, DatasetEntry.StoredRelation stored) {}
+  record Source(String dataset, DatasetEntry.StoredRelation stored) {
+    Recipe.Input input() {
+      return new Recipe.Input(dataset, stored.name(), stored.version());
+    }
+  }
 
   static CompiledQuery of(QueryRequest request, ProgramCache programs) {
     if (request.facts().values().stream().flatMap(List::stream).mapToLong(RowBlock::valuesIn).sum()
@@ -135,9 +139,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
       List<Source> sources = sourcesOf(input, usual, datasets);
       sources.forEach(each -> tables.add(input.name(), each.stored()));
       if (needed.contains(input.name())) {
-        sources.forEach(each ->
-            read.add(
-                new Recipe.Input(each.dataset(), each.stored().name(), each.stored().version())));
+        sources.forEach(each -> read.add(each.input()));
         if (sources.isEmpty() && !supplied.containsKey(input.name())) {
           unbound.add(input.name());
         }

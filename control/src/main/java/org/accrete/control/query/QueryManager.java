@@ -59,6 +59,7 @@ public final class QueryManager implements ClusteringQueries {
   private final WorkingState workingState;
   private final Catalogue state;
   private final DatasetManager datasets;
+  private final SplitZeros splitZeros;
   private final SavedRelations saves;
   private final HistoryRecorder historyRecorder;
   private final StageLifecycle stages;
@@ -85,6 +86,7 @@ public final class QueryManager implements ClusteringQueries {
     this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
+    splitZeros = new SplitZeros(workingState.state(), datasets);
     archiveWriter = new ArchiveWriter(context, workingState);
     recipeLookups = new RecipeLookups(workingState, context.scheduler());
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
@@ -189,7 +191,8 @@ public final class QueryManager implements ClusteringQueries {
         caller,
         request,
         compiled ->
-            SplitZeros.guard(request, compiled, datasets::named, state)
+            splitZeros
+                .guard(request, compiled, name)
                 .map(guarded -> submit(caller, guarded, ifMatch)),
         compiled -> {
           long query = accept(caller, request, ifMatch, compiled, atMillis);

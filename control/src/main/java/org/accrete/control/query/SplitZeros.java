@@ -1,17 +1,26 @@
 package org.accrete.control.query;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.compiler.link.Links;
+import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
+import org.accrete.control.data.DatasetManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.RowOrigin;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.table.Statistics;
 
 /**
@@ -20,28 +29,39 @@ import org.accrete.core.table.Statistics;
  * reads such a relation is given an assertion that fails it.
  */
 final class SplitZeros {
-  /** The assertion counts the rows of every key, which must not hold up a small query for long. */
-  private static final long MOST_ROWS = 1 << 20;
+  private final Catalogue state;
+  private final DatasetManager datasets;
 
-  private SplitZeros() {}
+  /** The assertion reads every row, so it is left out once it has held. */
+  private final Set<Recipe.Input> sound = new HashSet<>();
+
+  /** For the others, the receipt of a query that will show whether it holds. */
+  private final Map<Recipe.Input, String> examinedBy = new HashMap<>();
+
+  SplitZeros(Catalogue state, DatasetManager datasets) {
+    this.state = state;
+    this.datasets = datasets;
+  }
 
   /** The request with the assertions that it lacks, if it lacks any. */
-  static Optional<QueryRequest> guard(
-      QueryRequest request,
-      CompiledQuery compiled,
-      Function<String, DatasetEntry> datasets,
-      Catalogue state) {
-    String assertions =
-        compiled.program().inputs().stream()
-            .filter(
-                input -> !input.mark().improves() && floatKeys(input.types()).findAny().isPresent())
-            .filter(input ->
-                compiled.sourcesOf(input, request.dataset().map(datasets), datasets).stream()
-                    .anyMatch(source -> mayBeSplit(source.stored(), state)))
-            .filter(input -> compiled.program().neededRelations().contains(input.name()))
-            .map(SplitZeros::assertion)
-            .filter(text -> !request.program().contains(text))
-            .collect(Collectors.joining());
+  Optional<QueryRequest> guard(QueryRequest request, CompiledQuery compiled, String receipt) {
+    StringBuilder assertions = new StringBuilder();
+    for (Relation input : compiled.program().inputs()) {
+      if (input.mark().improves()
+          || floatKeys(input.types()).findAny().isEmpty()
+          || request.program().contains(assertion(input))
+          || !compiled.program().neededRelations().contains(input.name())) {
+        continue;
+      }
+      List<CompiledQuery.Source> sources =
+          compiled.sourcesOf(input, request.dataset().map(datasets::named), datasets::named);
+      if (sources.stream().anyMatch(each -> mayBeSplit(each.stored()) && !isSound(each.input()))) {
+        assertions.append(assertion(input));
+        if (sources.size() == 1 && !addsRows(compiled.program(), input.name())) {
+          examinedBy.putIfAbsent(sources.getFirst().input(), receipt);
+        }
+      }
+    }
     if (assertions.isEmpty()) {
       return Optional.empty();
     }
@@ -50,11 +70,35 @@ final class SplitZeros {
     return Optional.of(request.linkedBy((links.isEmpty() ? Links.HEADING : links) + assertions));
   }
 
-  private static boolean mayBeSplit(DatasetEntry.StoredRelation stored, Catalogue state) {
+  private static boolean addsRows(Program program, String relation) {
+    return !program.factsOf(relation).isEmpty()
+        || program.rules().stream().anyMatch(rule -> rule.head().relation().equals(relation));
+  }
+
+  private boolean isSound(Recipe.Input relation) {
+    Optional<Long> query =
+        Optional.ofNullable(examinedBy.get(relation))
+            .flatMap(receipt -> state.find(RequestReceipt.class, receipt))
+            .map(RequestReceipt::id)
+            .filter(id ->
+                state
+                    .find(SubmissionEntry.class, id)
+                    .filter(each -> each.inputs().contains(relation))
+                    .isPresent());
+    Optional<QueryOutcome> outcome = query.flatMap(id -> state.find(QueryOutcome.class, id));
+    if (outcome.filter(ended -> ended.state() == QueryState.COMPLETE).isPresent()) {
+      sound.add(relation);
+    }
+    if (query.isEmpty() || outcome.isPresent()) {
+      examinedBy.remove(relation);
+    }
+    return sound.contains(relation);
+  }
+
+  private boolean mayBeSplit(DatasetEntry.StoredRelation stored) {
     List<Statistics.ColumnBounds> bounds =
         state.table(stored.tables().getFirst()).statistics().bounds();
-    return stored.origin() == RowOrigin.PERHAPS_SAVED
-        && state.rows(stored) <= MOST_ROWS
+    return stored.origin().mayBeUnrecordedSave()
         && floatKeys(stored.schema().types())
             .anyMatch(at -> bounds.isEmpty() || bounds.get(at).admit(Type.FLOAT.sortable(0)));
   }

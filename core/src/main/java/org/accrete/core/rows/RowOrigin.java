@@ -39,7 +39,7 @@ public enum RowOrigin {
   /** All that an earlier release's folder or backup shows of them fits the simulation. */
   @Tag(10)
   PROBABLY_SIMULATED,
-  /** They were {@link #UNRECORDED}, and a load has since changed their data set. */
+  /** The same as {@link #UNRECORDED}. Nothing gives this origin now, but folders may have it. */
   @Tag(11)
   PERHAPS_STALE;
 
@@ -51,6 +51,11 @@ public enum RowOrigin {
   /** Whether the relation gains the rows of further snapshots. */
   public boolean followsSimulation() {
     return losesSnapshots() || this == SIMULATED_AND_LOADED || this == PERHAPS_SIMULATED;
+  }
+
+  /** Whether a release that kept no recipes may have saved the relation. */
+  public boolean mayBeUnrecordedSave() {
+    return this == PERHAPS_SAVED || this == UNRECORDED || this == PERHAPS_STALE;
   }
 
   /** The origin once rows that are not a simulation's have been appended. */
