@@ -18,8 +18,19 @@ Adopted saves are now computed afresh, unfinished refreshes begin again, and que
 
 **Fixes that would not do.** The first mirror mended only files that still existed, as a tester showed by deleting one. Correcting one bit against the checksum mends only that example. Skipping the bad entry leaves a state that no leader made.
 
-**What remains.** A decision is lost if every copy of it is. If the disks refuse a record, the replaced tables are freed all the same, and the record is tried again every ten seconds. A data set that is changed between the recovery and the return of its record's holders is left alone.
+**Three more holes,** which we and a tester of `5ef20a8a` found by reading. `DatasetSalvageTest` showed each.
 
-**Cost.** A lone coordinator's log takes twice the space, which counts towards `--disk`. Each merge or replacement writes one more small file. After a recovery, clients can wait up to 15 seconds longer.
+| hole | fix |
+| --- | --- |
+| The replaced tables were freed if the disks refused the record, and after two minutes in any case. | They stay until the record is synced. Only a drop of their relation frees them sooner. |
+| A data set that changed before its record's holders returned was left alone. The search also ended once the log's own members were up, though a later member may hold the record. | The search lasts while any relation lacks its files. Its data set takes no additions meanwhile (`UnfoundData`). A drop is allowed, and the record is then adopted without what was dropped. |
+| A record that could not be read was forgotten until a node's report changed. | It is read again every two seconds. |
 
-**Test.** `LogRecoveryTest.theOnlyCoordinatorMendsAnyOneFileFromItsMirror` and `oneUnreadableCopyOfALoneLogHidesNothing`, and `RecoverTest.aRelationOutlivesALogThatLacksTheReplacementOfItsFiles`.
+Merging the record with appends made since the recovery was weighed and not built. The record may hold a replacement with other columns, or tombstones, so the merged relation would be a guess.
+
+**What remains.** A decision is lost if every copy of it is.
+
+**Cost.** A lone coordinator's log takes twice the space, which counts towards `--disk`. Each merge or replacement writes one more small file, and on full disks frees nothing until that fits. After a recovery, clients can wait up to 15 seconds longer.
+While a recovered relation lacks its files, as one does that was dropped after the log's end, its data set refuses additions and no file of the former cluster is deleted. Dropping the relation ends both.
+
+**Test.** `DatasetSalvageTest`, `LogRecoveryTest.theOnlyCoordinatorMendsAnyOneFileFromItsMirror` and `oneUnreadableCopyOfALoneLogHidesNothing`, and `RecoverTest.aRelationOutlivesALogThatLacksTheReplacementOfItsFiles`.

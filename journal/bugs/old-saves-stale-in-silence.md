@@ -7,18 +7,20 @@ missed the replacement of its input, and any change in another data set.
 
 **Cause.** The backup omitted the evidence that a stage had made the table, and `UnrecordedSaves` looked only for version 0 and for appends.
 
-**Fix.** The upgrade records the origin `PERHAPS_SAVED`, which backups keep. Any load that changes an older relation beside it makes it stale. Once anything else in the
-cluster has changed, its readers get a note, as they do when a known input changes elsewhere. Relations of an earlier backup that have no recipe are `UNRECORDED`, and
-their readers get the note once a load has changed their data set.
+**Fix.** The upgrade records the origin `PERHAPS_SAVED`, which backups keep. Any load that changes an older relation beside it makes it stale. Until then
+its readers get a note, as they do when a known input changes elsewhere. Relations of an earlier backup that have no recipe are `UNRECORDED`, and
+their readers get the note too.
 
 Repartitioning under the earlier release erased the table's layout, which was the only evidence. The upgrade now also looks at the numbers of its parts. A table of
 one part, or one that 0.2.0 has converted, shows nothing, and is `UNRECORDED` too.
 
 **Not chosen.** Making them stale at every save would have refused the clustered loads that the next save must read, in the middle of the documented upgrade.
 
-**Other data sets.** An old backup does not tell a save from a load, nor name its inputs. We first took that to be beyond any fix. Its relations now get the note once any other data set has been appended to, or loaded since the restore.
-A note is also all that a known input elsewhere gives. A change that came before the backup, or that this cluster never saw, cannot be known.
+**A fix that fell short.** An old backup does not tell a save from a load, nor name its inputs. Its relations first got the note only once this cluster had seen some data change.
+That called them fresh if the change came before the backup or the upgrade, or on another cluster. They now always get it, and the code that looked for changes has gone.
 
-**Cost.** Relations that were only loaded may get the note, until an empty file is appended to them.
+**What cannot be known.** Release 0.2.0 recorded whatever it restored without a recipe as a plain load, and its folder is the same as after one.
 
-**Tests.** `test_origins.py` and `UnrecordedSavesTest`.
+**Cost.** Relations of an old backup that were only loaded get the note too, until an empty file is appended to each.
+
+**Tests.** `test_origins.py`, `OldSavesTest` and `UnrecordedSavesTest`.

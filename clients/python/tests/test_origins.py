@@ -214,26 +214,16 @@ class TestEarlierReleases:
                 notes(old, dataset, "copy")
 
 
-def test_a_backup_without_recipes_gets_a_note_once_its_data_set_changes(tmp_path: Path) -> None:
+def test_a_backup_without_recipes_gets_a_note_until_its_owner_vouches(tmp_path: Path) -> None:
     with stored_node("origins-2", tmp_path) as node:
         old = node.start()
+        assert "kept no record" in notes(old, "unrecorded", "copy")
         old.restore("again", tmp_path / "unrecorded-backup")
-        assert notes(old, "again", "copy") == ""
+        assert "kept no record" in notes(old, "again", "copy")
         old.load("again", {"a": {"x": [4]}}, append=True)
         assert "kept no record" in notes(old, "again", "copy")
-        assert notes(old, "again", "a") == ""
         old.load("again", {"copy": []}, schema=".decl copy(x: number)\n.input copy", append=True)
         assert notes(old, "again", "copy") == ""
-
-
-def test_so_it_does_once_another_data_set_changes(tmp_path: Path) -> None:
-    with stored_node("origins-2", tmp_path) as node:
-        old = node.start()
-        for name in ("result", "source"):
-            old.restore(name, tmp_path / "unrecorded-backup")
-        assert notes(old, "result", "copy") == ""
-        old.load("source", {"a": {"x": [4]}}, append=True)
-        assert "kept no record" in notes(old, "result", "copy")
 
 
 def test_equal_outputs_of_an_old_save_grow_apart(tmp_path: Path) -> None:

@@ -83,6 +83,7 @@ public final class DatasetManager {
   private final ReplicaTracker replicaTracker;
   private final DatasetBudget budget;
 
+  private final UnfoundData unfound;
   private @Nullable Staleness staleness;
   private long stalenessVersion;
 
@@ -91,6 +92,7 @@ public final class DatasetManager {
     this.replicaTracker = replicaTracker;
     this.state = workingState.state();
     OlderFormats.upgrade(workingState);
+    unfound = new UnfoundData(state, replicaTracker);
     budget = new DatasetBudget(workingState, replicaTracker);
   }
 
@@ -107,6 +109,10 @@ public final class DatasetManager {
 
   public DatasetBudget budget() {
     return budget;
+  }
+
+  public UnfoundData unfound() {
+    return unfound;
   }
 
   public DatasetEntry named(String name) {
@@ -247,6 +253,7 @@ public final class DatasetManager {
     } else {
       checkAddition(caller, load.dataset(), load.relations(), load.append());
     }
+    unfound.checkAddition(load.dataset(), load.replacesRelations() ? load.relations() : List.of());
     return SimulationRecords.afterLoad(state.find(DatasetEntry.class, load.dataset()), load);
   }
 
@@ -383,7 +390,7 @@ public final class DatasetManager {
     long version = workingState.issueVersion();
     if (leavesSome) {
       state.cachedFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
-      workingState.put(UnrecordedSaves.withDoubts(dataset, state).without(relation.get(), version));
+      workingState.put(dataset.without(relation.get(), version));
     } else {
       workingState.remove(dataset);
     }
@@ -391,6 +398,7 @@ public final class DatasetManager {
 
   /** Comes before a drop; see {@link Staleness#beforeDrop}. */
   void rememberStaleness(String name, Optional<String> relation) {
+    new OutrunReads(workingState, staleness()).mark(name, relation);
     staleness()
         .beforeDrop(name, relation)
         .forEach(recipe ->

@@ -58,7 +58,7 @@ public final class RefreshResults {
 
   /** Refuses unless the caller could save in the data set now. */
   public void checkPermitted(Caller caller, String dataset) {
-    saves.checkPermitted(caller, datasets.named(dataset).name());
+    saves.checkPermitted(caller, datasets.named(dataset).name(), List.of());
     datasets.budget().checkRoomToStore(caller);
   }
 
@@ -228,7 +228,7 @@ public final class RefreshResults {
   public List<String> commit(RefreshEntry refresh) {
     String name = refresh.dataset();
     RefreshEntry.Work work = refresh.work().orElseThrow();
-    saves.checkPermitted(refresh.caller(), datasets.named(name).name());
+    saves.checkPermitted(refresh.caller(), datasets.named(name).name(), List.of());
     work.results().forEach(result -> checkUnchanged(datasets.named(name), result));
     Map<Long, Long> committed = new HashMap<>();
     LongUnaryOperator real = version -> committed.getOrDefault(version, version);
@@ -236,6 +236,8 @@ public final class RefreshResults {
       Recipe former = saves.recipe(result.recipe());
       List<Recipe.Input> read = renumbered(result.read(), real);
       List<Recipe.Input> inputs = RecipeInputs.withAncestors(datasets.staleness(), read, name);
+      Map<String, String> outrun =
+          new OutrunReads(workingState, datasets.staleness()).of(work, read);
       long version = workingState.issueVersion();
       committed.put(result.pendingVersion(), version);
       changing.commit(name, result.changes(), version);
@@ -248,7 +250,8 @@ public final class RefreshResults {
                   inputs,
                   former.outputs(),
                   List.of())
-              .withLookups(result.lookups()));
+              .withLookups(result.lookups())
+              .remembering(outrun));
     }
     refresh.queries().stream()
         .flatMap(query -> state.find(SubmissionEntry.class, query).stream())

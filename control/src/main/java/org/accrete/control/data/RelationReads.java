@@ -84,7 +84,7 @@ public final class RelationReads {
 
   /** Pins the data set as it is now. Returns what its backup is to record. */
   public BackupFacts beginBackup(Caller caller, String requestId, String name, List<Save> saves) {
-    DatasetEntry dataset = UnrecordedSaves.withDoubts(datasets.named(name), state);
+    DatasetEntry dataset = datasets.named(name);
     String pin = TablePin.ofBackup(caller, requestId);
     if (state.find(TablePin.class, pin).isEmpty()) {
       checkShareOfBackups(caller);

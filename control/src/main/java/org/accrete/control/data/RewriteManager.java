@@ -329,8 +329,7 @@ public final class RewriteManager {
     workingState.put(new TableDescription(result.spanning(span)));
     datasets.thinSample(dataset.owner(), result.id(), rewritten.apply(relation).allTables(), 0);
     String name = DatasetName.parse(dataset.name()).dataset();
-    for (DatasetEntry version :
-        Stream.concat(state.tagsOf(name).stream(), Stream.of(datasets.named(name))).toList()) {
+    for (DatasetEntry version : state.versionsOf(name)) {
       version
           .findAmongAll(relation.name())
           .filter(same -> stillApplies(rewrite, same))

@@ -68,7 +68,7 @@ public final class SavedRelations {
       return SaveTarget.NONE;
     }
     String name = request.saveAs().get();
-    checkPermitted(caller, name);
+    checkPermitted(caller, name, outputs);
     datasets.budget().checkRoomToStore(caller);
     if (outputs.isEmpty()) {
       throw Refusal.badRequest("the program has no .output, so there is nothing to save");
@@ -98,7 +98,7 @@ public final class SavedRelations {
             "%s in data set %s was changed while the query ran".formatted(relation, name));
       }
     }
-    checkPermitted(submission.caller(), name);
+    checkPermitted(submission.caller(), name, submission.outputs());
     List<Long> tables =
         derived.stream()
             .filter(SavedChange::isOutput)
@@ -106,6 +106,7 @@ public final class SavedRelations {
             .toList();
     RecipeInputs inputs =
         RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, new TreeSet<>(relations));
+    Map<String, String> outrun = new OutrunReads(workingState, datasets.staleness()).of(submission);
     long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);
     RelationChanges changing = new RelationChanges(workingState, datasets);
     List<RelationChange> changes = RelationChanges.named(submission, derived);
@@ -117,6 +118,7 @@ public final class SavedRelations {
             ? new Recipe(
                     version, submission.request(), inputs.kept(), relations, inputs.superseded())
                 .withLookups(Lists.concat(lookups, inputs.missing()))
+                .remembering(outrun)
             : UnrecordedSaves.recipeOf(state, submission, version));
     return datasets
         .staleness()
@@ -177,8 +179,9 @@ public final class SavedRelations {
     workingState.put(new RecipeEntry(recipe, baseline));
   }
 
-  void checkPermitted(Caller caller, String name) {
+  void checkPermitted(Caller caller, String name, List<RelationSchema> replaced) {
     datasets.checkAddition(caller, name, List.of(), false);
+    datasets.unfound().checkAddition(name, replaced);
     datasets.budget().checkShare(caller.analyst());
   }
 

@@ -30,6 +30,7 @@ public record Tags(WorkingState workingState, DatasetManager datasets) {
           "data set %s already has the tag %s; choose another name, or first `accrete untag %1$s %2$s`"
               .formatted(name, tag));
     }
+    datasets.unfound().checkAddition(name, List.of());
     datasets.budget().checkShare(dataset.owner());
     Staleness staleness = datasets.staleness();
     Map<String, String> stale = new TreeMap<>();

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
@@ -29,7 +28,8 @@ import org.accrete.core.rows.RowOrigin;
 /**
  * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Any load
  * that changes a relation beside them may have outdated them, so it makes them stale. So does a
- * load after a drop. Other changes give their readers a note.
+ * load after a drop. Nothing shows that they were fresh at the upgrade, so until then their readers
+ * get a note.
  *
  * <p>A clustered load leaves a table like that of some saves, so it is taken for saved too. Its
  * owner corrects that by appending no rows to it.
@@ -88,64 +88,23 @@ final class UnrecordedSaves {
             .filter(input ->
                 staleness
                     .find(input.dataset(), input.relation())
-                    .filter(stored ->
-                        mayBeStale(stored, input.dataset(), state)
-                            || mayBeOutgrownElsewhere(stored, input.dataset(), state))
+                    .filter(stored -> mayBeStale(stored, state))
                     .isPresent())
             .map(Staleness::nameOf)
             .toList();
     return doubtful.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "These may be stale, since data has changed and an earlier release kept no record of how they were made: %s. If a query saved one, run that again with --replace. If one was loaded, say so by appending an empty file to it."
+            "These may be stale, since an earlier release kept no record of how they were made: %s. If a query saved one, run that again with --replace. If one was loaded, say so by appending an empty file to it."
                 .formatted(String.join(", ", doubtful)));
   }
 
-  private static boolean mayBeStale(StoredRelation stored, String name, Catalogue state) {
-    DatasetEntry dataset = state.find(DatasetEntry.class, name).orElseThrow();
-    return stored.origin() == RowOrigin.PERHAPS_STALE
-        || isOutgrown(stored, dataset, state)
-        || (isUnmarked(stored, state) && state.counters().lastVersion() > 0);
-  }
-
-  /** Records the doubts that only versions show, before a backup or a drop loses those. */
-  static DatasetEntry withDoubts(DatasetEntry dataset, Catalogue state) {
-    return dataset.withEach(
-        each -> isOutgrown(each, dataset, state) ? each.from(RowOrigin.PERHAPS_STALE) : each);
-  }
-
-  private static boolean isOutgrown(StoredRelation stored, DatasetEntry dataset, Catalogue state) {
-    return stored.origin() == RowOrigin.UNRECORDED
-        && dataset.relations().stream()
-            .anyMatch(each ->
-                each.version() > stored.version() && state.recipe(each.created()).isEmpty());
+  private static boolean mayBeStale(StoredRelation stored, Catalogue state) {
+    return stored.origin().mayBeUnrecordedSave() && state.recipe(stored.created()).isEmpty();
   }
 
   private static boolean isUnmarked(StoredRelation stored, Catalogue state) {
     return stored.origin() == RowOrigin.PERHAPS_SAVED && state.recipe(stored.created()).isEmpty();
-  }
-
-  /**
-   * An old backup does not say which data sets a save was made from, so a load into any counts. One
-   * that has only been restored from such a backup, or that began with a save, has not changed.
-   */
-  private static boolean mayBeOutgrownElsewhere(
-      StoredRelation stored, String name, Catalogue state) {
-    String own = DatasetName.parse(name).dataset();
-    return stored.origin() == RowOrigin.UNRECORDED
-        && state.all(DatasetEntry.class).stream()
-            .filter(other -> !other.isTag() && !other.name().equals(own))
-            .anyMatch(other ->
-                other.relations().stream()
-                    .anyMatch(each -> hasChanged(each, other, stored.version())));
-  }
-
-  private static boolean hasChanged(StoredRelation relation, DatasetEntry dataset, long since) {
-    return switch (relation.origin()) {
-      case UNRECORDED -> relation.version() > relation.created();
-      case SAVED -> relation.version() > Math.max(since, dataset.created());
-      default -> relation.version() > Math.min(since, relation.created());
-    };
   }
 
   /** Takes a load's only relation to be loaded, if that was in doubt and it has gained no rows. */

@@ -1,5 +1,7 @@
 package org.accrete.control.leader;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * Writes a {@link DatasetRecord} whenever a relation's tables give way to others, as in a merge, a
  * replacement or a refresh.
  *
- * <p>Invariant: the old tables are pinned until the record is synced, unless the disks refuse it.
+ * <p>Invariant: the old tables are pinned until the record is synced, or their relation is dropped.
  * So a log that ends anywhere names tables that exist, or {@link DatasetSalvage} finds their heirs.
  */
 final class DatasetRecorder {
   private static final String PIN = "unrecorded/";
-  private static final long PIN_MILLIS = 120_000;
+
+  /** Stands for a relation's name in the pin of a data set's intermediates. */
+  private static final String INTERMEDIATES = "";
+
   private static final long RETRY_MILLIS = 10_000;
   private static final long IDLE_TABLE_MILLIS = 2_000;
 
@@ -43,7 +48,7 @@ final class DatasetRecorder {
 
   private record Write(
       String dataset,
-      List<Long> replaced,
+      Set<Long> replaced,
       CompletableFuture<Map<String, AnswerFile.Slice>> slices) {}
 
   private final WorkingState workingState;
@@ -61,7 +66,7 @@ final class DatasetRecorder {
     writer =
         new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, DatasetRecord.FIRST_ORDINAL);
     seen = state.all(DatasetEntry.class);
-    seen.stream().map(DatasetEntry::name).filter(name -> !pinned(name).isEmpty()).forEach(due::add);
+    seen.stream().map(DatasetEntry::name).filter(name -> !pinsOf(name).isEmpty()).forEach(due::add);
   }
 
   /** Must be called after whatever may change a data set, and before the catalogue is swept. */
@@ -73,7 +78,7 @@ final class DatasetRecorder {
     }
     if (write == null && !due.isEmpty() && workingState.millis() >= nextWriteMillis) {
       String dataset = due.removeFirst();
-      workingState.attempts().run(() -> begin(dataset), _ -> {});
+      workingState.attempts().run(() -> begin(dataset), _ -> retryLater(dataset));
     }
     writer.step();
     if (write != null && write.slices.isDone()) {
@@ -88,35 +93,42 @@ final class DatasetRecorder {
     Optional<DatasetRecord> recorded = state.find(DatasetRecord.class, before.name());
     if (now == null) {
       recorded.ifPresent(workingState::remove);
-      pin(before.name(), List.of());
+      pinsOf(before.name()).forEach(workingState::remove);
       due.remove(before.name());
       return;
     } else if (recorded.isPresent() && !state.hasTable(recorded.get().file().table())) {
       workingState.remove(recorded.get());
       due.add(before.name());
     }
-    List<Long> replaced = now == before ? List.of() : replacedTables(before, now);
-    if (!replaced.isEmpty()) {
-      String dataset = DatasetName.parse(before.name()).dataset();
-      pin(dataset, Stream.concat(pinned(dataset).stream(), replaced.stream()).distinct().toList());
-      due.add(dataset);
+    if (now != before) {
+      pinReplaced(before, now);
     }
   }
 
-  private static List<Long> replacedTables(DatasetEntry before, DatasetEntry now) {
+  private void pinReplaced(DatasetEntry before, DatasetEntry now) {
+    String dataset = DatasetName.parse(before.name()).dataset();
     Set<Long> tables = Set.copyOf(now.tables());
     Set<String> names =
         now.relations().stream().map(DatasetEntry.StoredRelation::name).collect(Collectors.toSet());
-    return before.relations().stream()
-        .filter(relation -> names.contains(relation.name()))
-        .flatMap(relation -> relation.allTables().stream())
-        .filter(table -> !tables.contains(table))
-        .toList();
+    boolean hasDropped = false;
+    for (DatasetEntry.StoredRelation relation : before.relations()) {
+      if (names.contains(relation.name())) {
+        pin(dataset, relation.name(), relation, tables);
+      } else {
+        findPin(dataset, relation.name())
+            .filter(_ ->
+                state.tagsOf(dataset).stream().allMatch(tag -> tag.find(relation.name()).isEmpty()))
+            .ifPresent(workingState::remove);
+        hasDropped = true;
+      }
+    }
+    if (!hasDropped) {
+      before.intermediates().forEach(each -> pin(dataset, INTERMEDIATES, each, tables));
+    }
   }
 
   private void begin(String dataset) {
-    List<DatasetEntry> versions = new ArrayList<>(state.tagsOf(dataset));
-    versions.add(state.find(DatasetEntry.class, dataset).orElseThrow());
+    List<DatasetEntry> versions = state.versionsOf(dataset);
     List<CatalogueEntry> entries = new ArrayList<>(versions);
     versions.stream()
         .flatMap(each -> each.recipes().stream())
@@ -131,39 +143,70 @@ final class DatasetRecorder {
         new DatasetRecord.Contents(
                 dataset, workingState.issueTables(1), state.view().placement().size(), entries)
             .encode();
-    write = new Write(dataset, pinned(dataset), writer.add(Map.of(dataset, contents)));
+    write =
+        new Write(
+            dataset,
+            pinsOf(dataset).stream()
+                .flatMap(pin -> pin.tables().stream())
+                .collect(Collectors.toSet()),
+            writer.add(Map.of(dataset, contents)));
     nextWriteMillis = workingState.millis() + contents.length / BYTES_PER_MILLI;
   }
 
-  /** If the disks are too full for a record, the old tables are what must make room. */
   private void end(Write ended) {
     if (state.find(DatasetEntry.class, ended.dataset).isEmpty()) {
       return;
     } else if (ended.slices.isCompletedExceptionally()) {
-      due.add(ended.dataset);
-      nextWriteMillis = workingState.millis() + RETRY_MILLIS;
-    } else {
-      ended
-          .slices
-          .resultNow()
-          .forEach((dataset, slice) -> workingState.put(new DatasetRecord(dataset, slice.part())));
+      retryLater(ended.dataset);
+      return;
     }
-    Set<Long> released = Set.copyOf(ended.replaced);
-    pin(
-        ended.dataset,
-        pinned(ended.dataset).stream().filter(each -> !released.contains(each)).toList());
+    ended
+        .slices
+        .resultNow()
+        .forEach((dataset, slice) -> workingState.put(new DatasetRecord(dataset, slice.part())));
+    for (TablePin pin : pinsOf(ended.dataset)) {
+      List<Long> rest = pin.tables().stream().filter(not(ended.replaced::contains)).toList();
+      if (rest.isEmpty()) {
+        workingState.remove(pin);
+      } else {
+        workingState.put(lasting(pin.name(), rest));
+      }
+    }
   }
 
-  private List<Long> pinned(String dataset) {
-    return state.find(TablePin.class, PIN + dataset).map(TablePin::tables).orElse(List.of());
+  private void retryLater(String dataset) {
+    due.add(dataset);
+    nextWriteMillis = workingState.millis() + RETRY_MILLIS;
   }
 
-  private void pin(String dataset, List<Long> tables) {
-    if (tables.isEmpty()) {
-      state.find(TablePin.class, PIN + dataset).ifPresent(workingState::remove);
-    } else {
+  /** Pins those of a relation's former tables that its data set no longer has. */
+  private void pin(
+      String dataset, String name, DatasetEntry.StoredRelation former, Set<Long> present) {
+    List<Long> replaced = former.allTables().stream().filter(not(present::contains)).toList();
+    if (!replaced.isEmpty()) {
+      Stream<Long> earlier = findPin(dataset, name).stream().flatMap(pin -> pin.tables().stream());
       workingState.put(
-          new TablePin(PIN + dataset, tables, workingState.millis() + PIN_MILLIS).unconditional());
+          lasting(
+              pinName(dataset, name),
+              Stream.concat(earlier, replaced.stream()).distinct().toList()));
+      due.add(dataset);
     }
+  }
+
+  private Optional<TablePin> findPin(String dataset, String relation) {
+    return state.find(TablePin.class, pinName(dataset, relation));
+  }
+
+  private List<TablePin> pinsOf(String dataset) {
+    String prefix = pinName(dataset, "");
+    return state.all(TablePin.class).stream().filter(pin -> pin.name().startsWith(prefix)).toList();
+  }
+
+  private static String pinName(String dataset, String relation) {
+    return PIN + dataset + "/" + relation;
+  }
+
+  private static TablePin lasting(String name, List<Long> tables) {
+    return new TablePin(name, tables, Long.MAX_VALUE).unconditional();
   }
 }

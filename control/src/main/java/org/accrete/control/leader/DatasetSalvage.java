@@ -1,16 +1,20 @@
 package org.accrete.control.leader;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.data.LoadManager;
+import org.accrete.control.data.UnfoundData;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
@@ -22,7 +26,6 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LostDecisions;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
@@ -32,35 +35,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * After a recovery, finds the data sets whose tables were replaced by {@link LostDecisions}. One
  * that has lost files is brought forward, whole and with its tags, to its latest {@link
- * DatasetRecord}. One that has changed since the recovery is left alone.
+ * DatasetRecord}. What its owner has dropped since the recovery stays dropped.
+ *
+ * <p>The search lasts for as long as there is {@link UnfoundData}, since the log need not even know
+ * the nodes that hold a record.
  */
 final class DatasetSalvage {
   /** For so long at most, clients wait to be shown the data sets that will last. */
   private static final long PATIENCE_MILLIS = 15_000;
 
+  private static final long RETRY_MILLIS = 2_000;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
+  private final UnfoundData unfound;
   private final LoadManager loads;
   private final QueryManager queries;
   private final Set<Part> found = new HashSet<>();
   private final Deque<Part> unread = new ArrayDeque<>();
+  private final List<Part> unreadable = new ArrayList<>();
   private final Map<String, Long> latestSerials = new HashMap<>();
   private final Map<String, DatasetRecord.Contents> candidates = new TreeMap<>();
   private @Nullable CompletableFuture<DatasetRecord.Contents> reading;
   private long foundAtMillis;
+  private long retryAtMillis;
 
   DatasetSalvage(
       LeaderContext context,
       WorkingState workingState,
       ReplicaTracker replicaTracker,
+      UnfoundData unfound,
       LoadManager loads,
       QueryManager queries) {
     this.queries = queries;
     this.context = context;
     this.workingState = workingState;
     this.replicaTracker = replicaTracker;
+    this.unfound = unfound;
     this.loads = loads;
     state = workingState.state();
     foundAtMillis = workingState.millis();
@@ -87,54 +100,80 @@ final class DatasetSalvage {
       return;
     }
     read(gap);
-    candidates
-        .keySet()
-        .removeIf(name ->
-            state
-                .find(DatasetEntry.class, name)
-                .filter(each -> each.version() <= gap.lastFormerVersion())
-                .isEmpty());
+    candidates.values().removeIf(each -> isOvertaken(each, gap));
     if (unread.isEmpty()) {
       Set<Long> lost = replicaTracker.unavailable();
       candidates.values().stream()
           .filter(each -> tablesOf(each.dataset()).anyMatch(lost::contains))
           .toList()
-          .forEach(this::adopt);
+          .forEach(each -> adopt(each, gap));
     }
-    if (isDecided()
-        && (state.members().stream().allMatch(Member::live)
-            || areAvailable(state.all(DatasetEntry.class).stream().map(DatasetEntry::name)))) {
+    if (!unfound.search() && isDecided()) {
       workingState.remove(gap);
       candidates.clear();
     }
   }
 
+  /** Whether the data set has gained anything since the recovery, or kept nothing of the record. */
+  private boolean isOvertaken(DatasetRecord.Contents contents, LostDecisions gap) {
+    return state.versionsOf(contents.dataset()).stream()
+            .anyMatch(version ->
+                version.created() > gap.lastFormerVersion()
+                    || version.relations().stream()
+                        .anyMatch(each -> each.version() > gap.lastFormerVersion()))
+        || withoutDropped(contents, gap).stream()
+            .noneMatch(entry -> entry instanceof DatasetEntry own && !own.isTag());
+  }
+
+  private List<CatalogueEntry> withoutDropped(DatasetRecord.Contents contents, LostDecisions gap) {
+    DatasetEntry now = state.find(DatasetEntry.class, contents.dataset()).orElse(null);
+    if (now == null) {
+      return List.of();
+    } else if (now.version() <= gap.lastFormerVersion()) {
+      return contents.entries();
+    }
+    List<CatalogueEntry> kept = new ArrayList<>();
+    for (CatalogueEntry entry : contents.entries()) {
+      if (!(entry instanceof DatasetEntry version)) {
+        kept.add(entry);
+      } else if (version.isTag()) {
+        state.find(DatasetEntry.class, version.name()).ifPresent(_ -> kept.add(version));
+      } else {
+        Optional.of(version.keeping(name -> now.find(name).isPresent(), now.version()))
+            .filter(rest -> !rest.relations().isEmpty())
+            .ifPresent(kept::add);
+      }
+    }
+    return kept;
+  }
+
   private boolean isDecided() {
     return state.view().liveIds().stream().allMatch(replicaTracker::knows)
         && unread.isEmpty()
-        && areAvailable(candidates.keySet().stream());
-  }
-
-  private boolean areAvailable(Stream<String> datasets) {
-    return datasets.flatMap(this::tablesOf).allMatch(replicaTracker::isAvailable);
+        && candidates.keySet().stream()
+            .flatMap(this::tablesOf)
+            .allMatch(replicaTracker::isAvailable);
   }
 
   private Stream<Long> tablesOf(String dataset) {
-    return Stream.concat(
-            state.find(DatasetEntry.class, dataset).stream(), state.tagsOf(dataset).stream())
-        .flatMap(each -> each.tables().stream());
+    return state.versionsOf(dataset).stream().flatMap(each -> each.tables().stream());
   }
 
-  /** A file that cannot be read is tried again when a node next reports it. */
+  /** A file that cannot be read holds up no other, and is tried again. */
   private void read(LostDecisions gap) {
     if (reading != null && reading.isDone()) {
       Part file = unread.remove();
       if (reading.isCompletedExceptionally()) {
-        found.remove(file);
+        unreadable.add(file);
+        retryAtMillis = workingState.millis() + RETRY_MILLIS;
       } else {
         consider(reading.resultNow(), gap);
       }
       reading = null;
+    }
+    if (unread.isEmpty() && workingState.millis() >= retryAtMillis) {
+      unread.addAll(unreadable);
+      unreadable.clear();
     }
     if (reading == null && !unread.isEmpty()) {
       reading =
@@ -149,7 +188,8 @@ final class DatasetSalvage {
     }
   }
 
-  private void adopt(DatasetRecord.Contents contents) {
+  private void adopt(DatasetRecord.Contents contents, LostDecisions gap) {
+    List<CatalogueEntry> entries = withoutDropped(contents, gap);
     String dataset = contents.dataset();
     candidates.remove(dataset);
     // A load that the log left open may be among the tables.
@@ -161,7 +201,7 @@ final class DatasetSalvage {
     state.cachedFrom(tablesOf(dataset).toList()).forEach(workingState::remove);
     state.tagsOf(dataset).forEach(workingState::remove);
     boolean keepsLayouts = contents.partitions() == state.view().placement().size();
-    for (CatalogueEntry entry : contents.entries()) {
+    for (CatalogueEntry entry : entries) {
       workingState.put(
           switch (entry) {
             case TableDescription(Table table) when !keepsLayouts ->

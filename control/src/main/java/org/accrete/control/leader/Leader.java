@@ -113,7 +113,9 @@ public final class Leader {
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
     recorder = new DatasetRecorder(context, workingState);
-    salvage = new DatasetSalvage(context, workingState, replicaTracker, loads, queries);
+    salvage =
+        new DatasetSalvage(
+            context, workingState, replicaTracker, datasets.unfound(), loads, queries);
     reads = new RelationReads(workingState, datasets);
     membership =
         new MembershipManager(

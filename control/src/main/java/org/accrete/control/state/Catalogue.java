@@ -188,6 +188,12 @@ public final class Catalogue {
         .toList();
   }
 
+  /** The data set's tags, and then the data set itself. */
+  public List<DatasetEntry> versionsOf(String dataset) {
+    return Stream.concat(tagsOf(dataset).stream(), find(DatasetEntry.class, dataset).stream())
+        .toList();
+  }
+
   /** Oldest first. */
   public List<Recipe> recipes() {
     return all(RecipeEntry.class).stream().map(RecipeEntry::recipe).toList();

@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -322,8 +323,12 @@ public record DatasetEntry(
 
   /** Its next version, which lacks one relation. */
   public DatasetEntry without(String relation, long next) {
-    List<StoredRelation> rest =
-        relations.stream().filter(stored -> !stored.name().equals(relation)).toList();
+    return keeping(name -> !name.equals(relation), next);
+  }
+
+  /** Its next version, which has only these relations. */
+  public DatasetEntry keeping(Predicate<String> stays, long next) {
+    List<StoredRelation> rest = relations.stream().filter(each -> stays.test(each.name())).toList();
     Optional<SimulationRecord> kept =
         simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
     return new DatasetEntry(

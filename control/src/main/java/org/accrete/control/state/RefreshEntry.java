@@ -60,6 +60,11 @@ public record RefreshEntry(
       return new Work(snapshot, waiting, false, results, stale, true);
     }
 
+    /** The same, with more relations that it must not take for current. */
+    public Work withStale(List<StaleRelation> more) {
+      return new Work(snapshot, waiting, isRunning, results, union(stale, more), startsAfresh);
+    }
+
     /** Goes on to the next recipe. */
     public Work next(List<DatasetEntry> datasets, List<Result> all) {
       return new Work(

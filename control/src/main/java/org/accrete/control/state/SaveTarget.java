@@ -23,4 +23,8 @@ public record SaveTarget(
     @Tag(5) Optional<Baseline> refreshed) {
   public static final SaveTarget NONE =
       new SaveTarget(Optional.empty(), Map.of(), List.of(), false, Optional.empty());
+
+  public SaveTarget reading(List<Recipe.Input> read) {
+    return new SaveTarget(created, replaced, read, isKnown, refreshed);
+  }
 }

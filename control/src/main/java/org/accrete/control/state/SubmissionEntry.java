@@ -91,6 +91,21 @@ public record SubmissionEntry(
         unbound);
   }
 
+  public SubmissionEntry withTarget(SaveTarget next) {
+    return new SubmissionEntry(
+        query,
+        caller,
+        request,
+        atMillis,
+        wallMillis,
+        stored,
+        outputs,
+        next,
+        notes,
+        inputs,
+        unbound);
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.SUBMISSION, query);

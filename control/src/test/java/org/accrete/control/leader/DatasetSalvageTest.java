@@ -1,24 +1,32 @@
 package org.accrete.control.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Baseline;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
+import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.junit.jupiter.api.Test;
 
-/** The log ends while a query reads a table that was later replaced. */
+/** A log ends before a table was replaced, and the cluster is recovered from it. */
 class DatasetSalvageTest extends QueryScenario {
+  private static final Part RECORD = new Part(999, 0, DatasetRecord.FIRST_ORDINAL, 1, 8, 0);
+
   @Test
   void nothingGoesOnFromWhatTheLostDecisionsReplaced() {
     finish(
@@ -35,9 +43,8 @@ class DatasetSalvageTest extends QueryScenario {
             new RecipeEntry(
                 cluster.state().recipes().getFirst(),
                 new Baseline(Map.of("a", List.of()), Map.of())));
-    Part file = new Part(999, 0, DatasetRecord.FIRST_ORDINAL, 1, 8, 0);
-    cluster.answerFiles.put(file, new DatasetRecord.Contents("sky", 1_000, 4, later).encode());
-    cluster.unknownRecords = List.of(file);
+    cluster.answerFiles.put(RECORD, new DatasetRecord.Contents("sky", 1_000, 4, later).encode());
+    cluster.unknownRecords = List.of(RECORD);
     cluster.unavailable.add(edges);
     RepartitioningTest.takeOverAfter(
         cluster, List.of(new LostDecisions(999, 2_000, 1_000)), List.of());
@@ -50,5 +57,135 @@ class DatasetSalvageTest extends QueryScenario {
         List.of(
             cluster.state().all(RecipeEntry.class).getFirst().baseline(),
             cluster.status(query).state()));
+  }
+
+  @Test
+  void replacedTablesStayForAsLongAsTheDisksRefuseTheRecord() {
+    replaceWhileRecordsFail();
+    cluster.pass(600_000);
+    cluster.replaceLeader();
+    cluster.pass(600_000);
+    assertTrue(cluster.state().hasTable(edges));
+
+    cluster.refusesAnswerFiles = false;
+    cluster.pass(30_000);
+    assertEquals(1, cluster.state().count(DatasetRecord.class));
+    assertFalse(cluster.state().hasTable(edges));
+  }
+
+  @Test
+  void aDropFreesThemAllTheSame() {
+    loadRelation("other");
+    replaceWhileRecordsFail();
+    drop("edge");
+    cluster.pass(30_000);
+    assertFalse(cluster.state().hasTable(edges));
+  }
+
+  @Test
+  void aDataSetTakesNoRowsUntilItsRecordsHolderHasReturned() {
+    long heir = recoverWithoutHeir();
+    LoadRequest append = new LoadRequest("more", "sky", List.of(LeaderFixture.EDGE), true);
+    QueryRequest save = saving("save", "sky", ".decl one(x: number) .output one one(1).");
+    for (LeaderRequest change :
+        List.of(
+            new LeaderRequest.BeginLoad(LeaderFixture.ADA, append),
+            new LeaderRequest.Submit(LeaderFixture.ADA, save),
+            new LeaderRequest.AddTag(LeaderFixture.ADA, "tag", "sky", "paper"))) {
+      assertTrue(cluster.refusal(change).message().contains("edge in data set sky"));
+    }
+
+    reportRecord();
+    assertEquals(List.of(heir), cluster.segmentsOf("sky"));
+    assertEquals(0, cluster.state().count(LostDecisions.class));
+    cluster.ask(
+        new LeaderRequest.AddTag(LeaderFixture.ADA, "later", "sky", "old"), LeaderReply.Done.class);
+  }
+
+  @Test
+  void whatIsDroppedMeanwhileStaysDroppedAndCostsNothingElse() {
+    loadRelation("other");
+    long heir = recoverWithoutHeir();
+    drop("other");
+    reportRecord();
+    assertEquals(List.of(heir), cluster.segmentsOf("sky"));
+  }
+
+  @Test
+  void whatIsLostCanBeReplaced() {
+    long heir = recoverWithoutHeir();
+    replaceEdges();
+    reportRecord();
+    assertFalse(cluster.segmentsOf("sky").contains(heir));
+    assertEquals(0, cluster.state().count(LostDecisions.class));
+  }
+
+  /** A node reports its files only when they change. */
+  @Test
+  void aRecordThatCouldNotBeReadIsReadAgain() {
+    long heir = recoverWithoutHeir();
+    byte[] contents = cluster.answerFiles.remove(RECORD);
+    reportRecord();
+    cluster.unknownRecords = List.of();
+    cluster.pass(60_000);
+    cluster.answerFiles.put(RECORD, contents);
+    cluster.pass(10_000);
+    assertEquals(List.of(heir), cluster.segmentsOf("sky"));
+  }
+
+  /** Every node that the log knows is up, and none has the record. Returns the table it names. */
+  private long recoverWithoutHeir() {
+    long heir = cluster.load("other", 1_000);
+    DatasetEntry sky = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
+    List<CatalogueEntry> later =
+        List.of(sky.withRewritten(sky.find("edge").orElseThrow().in(List.of(heir))));
+    cluster.answerFiles.put(RECORD, new DatasetRecord.Contents("sky", 1_000, 4, later).encode());
+    cluster.unavailable.add(edges);
+    IdCounters used = cluster.state().counters();
+    RepartitioningTest.takeOverAfter(
+        cluster,
+        List.of(
+            new LostDecisions(999, 2_000, 1_000), new IdCounters(2_000, used.nextQuery(), 1_000)),
+        List.of());
+    cluster.pass(20_000);
+    return heir;
+  }
+
+  private void reportRecord() {
+    cluster.unknownRecords = List.of(RECORD);
+    cluster.pass(1_000);
+  }
+
+  private void replaceWhileRecordsFail() {
+    cluster.refusesAnswerFiles = true;
+    replaceEdges();
+  }
+
+  private void replaceEdges() {
+    LoadRequest request = new LoadRequest("anew", "sky", List.of(LeaderFixture.EDGE), false);
+    commit(
+        cluster
+            .ask(
+                new LeaderRequest.BeginReplacement(LeaderFixture.ADA, request),
+                LeaderReply.Begun.class)
+            .load());
+  }
+
+  private void loadRelation(String name) {
+    cluster.loaded = RelationSchema.ofNumbers(name, "from", "to");
+    commit(cluster.beginLoad("sky", false));
+    cluster.loaded = LeaderFixture.EDGE;
+  }
+
+  private void commit(long load) {
+    cluster.putBlock(load, 0, 10);
+    cluster.ask(
+        new LeaderRequest.CommitLoad(LeaderFixture.ADA, load, 1), LeaderReply.Datasets.class);
+  }
+
+  private void drop(String relation) {
+    cluster.ask(
+        new LeaderRequest.Drop(LeaderFixture.ADA, "drop", "sky", Optional.of(relation)),
+        LeaderReply.Done.class);
   }
 }

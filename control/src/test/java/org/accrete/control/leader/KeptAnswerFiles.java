@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DurablePart;
@@ -36,6 +37,9 @@ class KeptAnswerFiles implements FusedQueries {
   @Override
   public CompletableFuture<DurablePart> publish(
       AnswerFile file, long table, int partition, int ordinal) {
+    if (cluster.refusesAnswerFiles) {
+      return CompletableFuture.failedFuture(new IOException("No space left on device"));
+    }
     Part part = new Part(table, partition, ordinal, 1, file.bytes(), 0);
     cluster.answerFiles.put(part, AnswerFile.bytesOf(file.words()));
     return CompletableFuture.completedFuture(

@@ -89,6 +89,8 @@ final class LeaderFixture implements Consensus {
   /** Whether the plans that are asked for now are never made. */
   boolean holdsPlans;
 
+  boolean refusesAnswerFiles;
+
   /** Whether the log commits anything. */
   boolean quorum = true;
 

@@ -72,6 +72,15 @@ class RefreshTest extends SavingScenario {
   }
 
   @Test
+  void soItDoesIfTheInputIsThenDropped() {
+    long refresh = begin("a");
+    append(10);
+    drop("sky", Optional.of("edge"));
+    assertEquals(QueryState.COMPLETE, end(refresh).state());
+    assertTrue(refusalOfReading("sky.next").contains("edge in data set sky has changed"));
+  }
+
+  @Test
   void aRelationThatIsDroppedMeanwhileStaysDropped() {
     long refresh = begin("a");
     finishOneQuery(refresh);

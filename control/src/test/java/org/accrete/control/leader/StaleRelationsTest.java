@@ -238,4 +238,21 @@ class StaleRelationsTest extends SavingScenario {
     cluster.pass(1000);
     assertEquals(0, cluster.state().recipes().size());
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void anInputThatGrowsAndIsDroppedWhileASaveRunsHasChanged(int rows) {
+    save("sky", ".decl one(x: number) .output one one(1).");
+    long query = submit(ADA, saving("slow", "sky", REACH));
+    append(rows);
+    drop("sky", Optional.of("edge"));
+    cluster.replaceLeader();
+    finish(query);
+
+    if (rows == 0) {
+      assertTrue(notesOnReading("sky.reach").getFirst().contains("has been dropped"));
+    } else {
+      assertTrue(refusalOfReading("sky.reach").contains("edge in data set sky has changed"));
+    }
+  }
 }
