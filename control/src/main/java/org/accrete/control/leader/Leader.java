@@ -443,6 +443,7 @@ public final class Leader {
       NodeIdentity node = member.identity();
       ClusterReport.State settled =
           member.live() ? ClusterReport.State.UP : ClusterReport.State.DOWN;
+      boolean mayHaveLastCopies = member.draining() && !view.isWell(node.id());
       nodes.add(
           new ClusterReport.NodeStatus(
               node.id(),
@@ -456,7 +457,9 @@ public final class Leader {
               node.id().equals(view.epoch().leader()),
               member.draining(),
               owned.getOrDefault(node.id(), List.of()),
-              held.getOrDefault(node.id(), 0),
+              Math.max(
+                  held.getOrDefault(node.id(), 0),
+                  mayHaveLastCopies ? replicaTracker.incomplete() : 0),
               membership.sicknessOf(member)));
     }
     return new ClusterReport(

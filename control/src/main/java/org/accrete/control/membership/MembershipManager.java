@@ -250,7 +250,7 @@ public final class MembershipManager {
       rebalancer.requireCanSpare(member);
       coordinatorReplacer.requireCanSpare(node);
     }
-    boolean gone = draining && !member.live() && !state.view().holdsAnyPartition(node);
+    boolean gone = draining && !member.live() && isNeedless(member);
     Member next = gone ? member.asRetired() : member.withDraining(draining);
     if (!next.equals(member)) {
       workingState.put(next);
@@ -306,6 +306,9 @@ public final class MembershipManager {
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
     relieveSickNodes();
+    state.members().stream()
+        .filter(each -> each.draining() && !each.live() && !each.retired() && isNeedless(each))
+        .forEach(each -> workingState.put(each.asRetired()));
     // A coordinator that was replaced would return as a worker, and vouch for its own log.
     coordinatorReplacer.step(!refusedNodes.awaitsAWitness());
     refusedNodes.step();
@@ -411,13 +414,18 @@ public final class MembershipManager {
 
   private void evict(FailureDetector.Failure failure) {
     Member member = state.find(Member.class, failure.node().address()).orElseThrow();
-    boolean drained = member.draining() && !state.view().holdsAnyPartition(member.id());
+    boolean drained = member.draining() && isNeedless(member);
     workingState.put(drained ? member.asRetired() : member.evicted());
     detector.forget(failure.node());
 
     replicaTracker.forget(failure.node());
     joinRequests.evicted(failure, workingState.millis());
     fault(failure.cause(), workingState.millis() - failure.agoNanos() / 1_000_000);
+  }
+
+  /** While any copy is missing, the node's disk may have the last. */
+  private boolean isNeedless(Member member) {
+    return !state.view().holdsAnyPartition(member.id()) && replicaTracker.incomplete() == 0;
   }
 
   private void fault(String cause, long atMillis) {

@@ -126,6 +126,29 @@ class ReplicationTest extends QueryScenario {
     assertEquals(4, status().copies().incomplete());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsDownIsNotDrainedWhileItMayHaveTheLastCopy(boolean drainsFirst) {
+    LeaderRequest drain = new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true);
+    if (drainsFirst) {
+      cluster.ask(drain, LeaderReply.Done.class);
+      cluster.lacking.add(edges);
+      cluster.pass(1_000);
+      cluster.lacking.clear();
+    }
+    cluster.unavailable.add(edges);
+    cluster.kill(3);
+    cluster.pass(60_000);
+    cluster.ask(drain, LeaderReply.Done.class);
+    cluster.pass(60_000);
+    assertEquals(Members.id(3), status().nodes().getLast().id());
+    assertTrue(status().nodes().getLast().held() > 0);
+
+    cluster.unavailable.clear();
+    cluster.pass(1_000);
+    assertEquals(3, status().nodes().size());
+  }
+
   @Test
   void aDrainedNodeKeepsItsCopiesUntilTheNewColdReplicasHaveTheirs() {
     cluster.coldReplicasLag = true;

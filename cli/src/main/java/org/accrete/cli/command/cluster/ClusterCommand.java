@@ -132,6 +132,18 @@ public final class ClusterCommand {
                   ? node + " is drained, and can be stopped."
                   : "The cluster goes on without " + node + ", which can be stopped.");
         }
+        if (status.underReplicated() == 0
+            && !votes
+            && named.stream().anyMatch(each -> each.state() == ClusterStatus.State.DOWN)
+            && !status.lost().isEmpty()) {
+          throw new CommandFailure(
+              CommandFailure.FAILED,
+              "%s is down, and may have the last copies of %s in data set %s. Keep its disk. Start it, or drop what `accrete cluster status` calls lost, and run this again."
+                  .formatted(
+                      node,
+                      status.lost().getFirst().relation(),
+                      status.lost().getFirst().dataset()));
+        }
         String rest =
             votes && left == 0
                 ? "is still a coordinator"
