@@ -14,7 +14,6 @@ import org.accrete.control.gateway.Compactor;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
-import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.Member;
@@ -215,9 +214,7 @@ final class StateDispatcher {
             new TreeSet<>(holdings.incompleteTables()),
             new TreeSet<>(holdings.fetchingCold()),
             List.copyOf(holdings.unavailable()),
-            holdings.keptDead().stream()
-                .filter(part -> DatasetRecord.hasOrdinal(part.ordinal()))
-                .toList(),
+            holdings.keptDead().stream().filter(LostDecisions::seeks).toList(),
             uncheckpointed,
             holdings.disk(),
             reported == null ? Map.of() : reported.usageOfLoads());

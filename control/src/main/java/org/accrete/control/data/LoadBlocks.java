@@ -10,9 +10,9 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
@@ -83,7 +83,7 @@ final class LoadBlocks {
     } else if (index < 0
         || !relations.get(index).types().equals(request.types())
         || request.block() < 0
-        || DatasetRecord.hasOrdinal(request.block())) {
+        || LostDecisions.reserves(request.block())) {
       throw Refusal.badRequest(
           "block %d of %s, with columns %s, is none of this load's: %s"
               .formatted(

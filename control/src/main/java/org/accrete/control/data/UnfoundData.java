@@ -11,11 +11,12 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LostDecisions;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.core.rows.RelationSchema;
 
 /**
- * The relations whose files a recovered cluster has yet to find. Their rows may be in tables that
- * only a later record of their data set names, and any node that is away may hold that record.
+ * The relations and small answers whose files a recovered cluster has yet to find. Their rows may
+ * be in files that only a later record or archive names, and any node that is away may hold that.
  *
  * <p>Invariant: their data sets gain nothing, so adopting such a record undoes no change.
  */
@@ -33,11 +34,15 @@ public final class UnfoundData {
 
   /** Notes what the nodes now report, and says whether anything has still to be found. */
   public boolean search() {
-    List<Long> sought =
+    Stream<Long> stored =
         state.all(DatasetEntry.class).stream()
             .flatMap(dataset -> dataset.relations().stream())
-            .flatMap(this::unfoundTables)
-            .toList();
+            .flatMap(relation -> relation.allTables().stream());
+    Stream<Long> answered =
+        state.all(QueryOutcome.class).stream()
+            .flatMap(QueryOutcome::slices)
+            .map(slice -> slice.part().table());
+    List<Long> sought = unfound(Stream.concat(stored, answered).distinct());
     sought.stream().filter(replicaTracker::isAvailable).forEach(found::add);
     return !found.containsAll(sought);
   }
@@ -50,7 +55,7 @@ public final class UnfoundData {
     List<String> names = replaced.stream().map(RelationSchema::relation).toList();
     for (DatasetEntry version : state.versionsOf(name)) {
       for (DatasetEntry.StoredRelation relation : version.relations()) {
-        List<Long> tables = unfoundTables(relation).toList();
+        List<Long> tables = unfound(relation.allTables().stream());
         if (!tables.isEmpty() && (version.isTag() || !names.contains(relation.name()))) {
           throw refusal(version, relation.name(), tables);
         }
@@ -72,9 +77,9 @@ public final class UnfoundData {
                     version.isTag() ? "remove that tag" : "drop or replace that relation"));
   }
 
-  private Stream<Long> unfoundTables(DatasetEntry.StoredRelation relation) {
+  private List<Long> unfound(Stream<Long> tables) {
     Optional<LostDecisions> gap = state.find(LostDecisions.class, 0);
     long firstOwn = gap.map(LostDecisions::firstOwnTable).orElse(0L);
-    return relation.allTables().stream().filter(each -> each < firstOwn && !found.contains(each));
+    return tables.filter(each -> each < firstOwn && !found.contains(each)).toList();
   }
 }

@@ -20,6 +20,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
+import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
@@ -64,7 +65,8 @@ final class DatasetRecorder {
     this.workingState = workingState;
     state = workingState.state();
     writer =
-        new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, DatasetRecord.FIRST_ORDINAL);
+        new AnswerWriter(
+            context, workingState, IDLE_TABLE_MILLIS, LostDecisions.FIRST_RECORD_ORDINAL);
     seen = state.all(DatasetEntry.class);
     seen.stream().map(DatasetEntry::name).filter(name -> !pinsOf(name).isEmpty()).forEach(due::add);
   }

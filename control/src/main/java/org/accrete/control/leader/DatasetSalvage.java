@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * After a recovery, finds the data sets whose tables were replaced by {@link LostDecisions}. One
  * that has lost files is brought forward, whole and with its tags, to its latest {@link
- * DatasetRecord}. What its owner has dropped since the recovery stays dropped.
+ * DatasetRecord}. What its owner has dropped since the recovery stays dropped. Archives that it
+ * meets go to {@link ArchiveSalvage}.
  *
  * <p>The search lasts for as long as there is {@link UnfoundData}, since the log need not even know
  * the nodes that hold a record.
@@ -51,6 +52,7 @@ final class DatasetSalvage {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final UnfoundData unfound;
+  private final ArchiveSalvage archives;
   private final LoadManager loads;
   private final QueryManager queries;
   private final Set<Part> found = new HashSet<>();
@@ -58,7 +60,7 @@ final class DatasetSalvage {
   private final List<Part> unreadable = new ArrayList<>();
   private final Map<String, Long> latestSerials = new HashMap<>();
   private final Map<String, DatasetRecord.Contents> candidates = new TreeMap<>();
-  private @Nullable CompletableFuture<DatasetRecord.Contents> reading;
+  private @Nullable CompletableFuture<byte[]> reading;
   private long foundAtMillis;
   private long retryAtMillis;
 
@@ -67,6 +69,7 @@ final class DatasetSalvage {
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       UnfoundData unfound,
+      ArchiveSalvage archives,
       LoadManager loads,
       QueryManager queries) {
     this.queries = queries;
@@ -74,6 +77,7 @@ final class DatasetSalvage {
     this.workingState = workingState;
     this.replicaTracker = replicaTracker;
     this.unfound = unfound;
+    this.archives = archives;
     this.loads = loads;
     state = workingState.state();
     foundAtMillis = workingState.millis();
@@ -108,6 +112,7 @@ final class DatasetSalvage {
           .toList()
           .forEach(each -> adopt(each, gap));
     }
+    archives.step();
     if (!unfound.search() && isDecided()) {
       workingState.remove(gap);
       candidates.clear();
@@ -167,7 +172,8 @@ final class DatasetSalvage {
         unreadable.add(file);
         retryAtMillis = workingState.millis() + RETRY_MILLIS;
       } else {
-        consider(reading.resultNow(), gap);
+        byte[] bytes = reading.resultNow();
+        workingState.attempts().run(() -> consider(file, bytes, gap), _ -> {});
       }
       reading = null;
     }
@@ -176,12 +182,16 @@ final class DatasetSalvage {
       unreadable.clear();
     }
     if (reading == null && !unread.isEmpty()) {
-      reading =
-          context.answerFiles().apply(unread.element()).thenApply(DatasetRecord.Contents::decode);
+      reading = context.answerFiles().apply(unread.element());
     }
   }
 
-  private void consider(DatasetRecord.Contents contents, LostDecisions gap) {
+  private void consider(Part file, byte[] bytes, LostDecisions gap) {
+    if (file.ordinal() >= LostDecisions.FIRST_ARCHIVE_ORDINAL) {
+      archives.consider(file, bytes);
+      return;
+    }
+    DatasetRecord.Contents contents = DatasetRecord.Contents.decode(bytes);
     if (contents.serial() >= latestSerials.getOrDefault(contents.dataset(), gap.firstLostTable())) {
       latestSerials.put(contents.dataset(), contents.serial() + 1);
       candidates.put(contents.dataset(), contents);

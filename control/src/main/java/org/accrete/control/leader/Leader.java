@@ -115,7 +115,13 @@ public final class Leader {
     recorder = new DatasetRecorder(context, workingState);
     salvage =
         new DatasetSalvage(
-            context, workingState, replicaTracker, datasets.unfound(), loads, queries);
+            context,
+            workingState,
+            replicaTracker,
+            datasets.unfound(),
+            new ArchiveSalvage(workingState, replicaTracker, catalogueGc),
+            loads,
+            queries);
     reads = new RelationReads(workingState, datasets);
     membership =
         new MembershipManager(

@@ -20,7 +20,8 @@ import org.accrete.core.usage.ResourceUsage;
  * @param lacking the tables of which it lacks a part as an owner or a backup
  * @param fetchingCold the tables that it is fetching as a cold replica
  * @param lost the parts that it needs, and that no live node has
- * @param unknownRecords after a recovery, the files of data sets' records that the log lacks
+ * @param unknownRecords after a recovery, the files of data sets' records and of archives that the
+ *     log lacks
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over
  * @param usageOfLoads what each load that is being counted has cost this node

@@ -190,7 +190,9 @@ public final class AnswerWriter {
         && state.view().isWherePlaced(durable.part(), durable.holders());
   }
 
-  private void commit(Part part, List<Answer> answers) {
+  /** Adds a file of answers to its table, which need not exist yet. */
+  public static void list(WorkingState workingState, Part part) {
+    Catalogue state = workingState.state();
     List<Part> parts =
         new ArrayList<>(state.hasTable(part.table()) ? state.parts(part.table()) : List.of());
     parts.add(part);
@@ -198,6 +200,10 @@ public final class AnswerWriter {
     workingState.putTable(
         new Table(part.table(), List.of(Type.NUMBER), new Route.Anywhere(), List.of(), size),
         List.copyOf(parts));
+  }
+
+  private void commit(Part part, List<Answer> answers) {
+    list(workingState, part);
     for (Answer answer : answers) {
       Map<String, AnswerFile.Slice> slices = new TreeMap<>();
       answer.extents.forEach(

@@ -22,6 +22,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.EntryKey;
+import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SubmissionEntry;
@@ -90,7 +91,10 @@ final class ArchiveWriter {
       }
     }
 
-    /** The records, and then the answers, whose extents the records count from their own end. */
+    /**
+     * A header, the records, and then the answers, whose extents the records count from their own
+     * end.
+     */
     Map<String, byte[]> encode() {
       SequencedMap<String, byte[]> file = new LinkedHashMap<>();
       AnswerFile layout = new AnswerFile();
@@ -109,10 +113,11 @@ final class ArchiveWriter {
               return new AnswerFile.Slice(slice.part(), layout.add(block));
             }));
       }
-      file.putFirst(
-          RECORDS,
+      byte[] records =
           StoredCodec.encode(
-              CatalogueEdits.class, new CatalogueEdits(List.copyOf(entries.values()), List.of())));
+              CatalogueEdits.class, new CatalogueEdits(List.copyOf(entries.values()), List.of()));
+      file.putFirst(RECORDS, records);
+      file.putFirst("header", ArchivedQueries.header(records));
       return file;
     }
   }
@@ -136,7 +141,9 @@ final class ArchiveWriter {
     this.context = context;
     this.workingState = workingState;
     state = workingState.state();
-    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, 0);
+    writer =
+        new AnswerWriter(
+            context, workingState, IDLE_TABLE_MILLIS, LostDecisions.FIRST_ARCHIVE_ORDINAL);
   }
 
   void offer(QueryOutcome outcome) {
@@ -191,31 +198,13 @@ final class ArchiveWriter {
       return false;
     } else if (!current.written.isCompletedExceptionally()) {
       workingState.put(
-          entryOf(
-              current.outcomes, Objects.requireNonNull(current.written.resultNow().get(RECORDS))));
+          ArchivedQueries.of(
+              state,
+              current.outcomes,
+              Objects.requireNonNull(current.written.resultNow().get(RECORDS))));
       current.outcomes.forEach(catalogueGc::forget);
     }
     return true;
-  }
-
-  private ArchivedQueries entryOf(List<QueryOutcome> outcomes, AnswerFile.Slice records) {
-    long first = outcomes.getFirst().query();
-    return new ArchivedQueries(
-        first,
-        outcomes.getLast().query(),
-        submission(outcomes.getFirst()).caller().analyst(),
-        outcomes.stream()
-            .mapToLong(
-                each -> ArchivedQueries.indexed(submission(each).receipt(), each.query() - first))
-            .sorted()
-            .toArray(),
-        outcomes.stream().mapToLong(QueryOutcome::atMillis).max().orElseThrow(),
-        records,
-        outcomes.stream()
-            .flatMap(each ->
-                each.answers().values().stream()
-                    .map(table -> new ArchivedQueries.StagedAnswer(each.query(), table)))
-            .toList());
   }
 
   private SubmissionEntry submission(QueryOutcome outcome) {

@@ -2,8 +2,10 @@ package org.accrete.control.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -41,6 +43,38 @@ public record ArchivedQueries(
 
   /** One table of a query's answer. */
   public record StagedAnswer(@Tag(1) long query, @Tag(2) long table) {}
+
+  /** For these ended queries of one analyst, which are still in the catalogue. */
+  public static ArchivedQueries of(
+      Catalogue state, List<QueryOutcome> outcomes, AnswerFile.Slice records) {
+    Function<QueryOutcome, SubmissionEntry> submission =
+        each -> state.get(SubmissionEntry.class, each.query());
+    long first = outcomes.getFirst().query();
+    return new ArchivedQueries(
+        first,
+        outcomes.getLast().query(),
+        submission.apply(outcomes.getFirst()).caller().analyst(),
+        outcomes.stream()
+            .mapToLong(each -> indexed(submission.apply(each).receipt(), each.query() - first))
+            .sorted()
+            .toArray(),
+        outcomes.stream().mapToLong(QueryOutcome::atMillis).max().orElseThrow(),
+        records,
+        outcomes.stream()
+            .flatMap(each ->
+                each.answers().values().stream()
+                    .map(table -> new StagedAnswer(each.query(), table)))
+            .toList());
+  }
+
+  /** The first block of the file, by which a recovered cluster finds the records in it. */
+  public static byte[] header(byte[] records) {
+    return ByteBuffer.allocate(Long.BYTES).putInt(records.length).array();
+  }
+
+  public static AnswerFile.Extent recordsIn(byte[] file) {
+    return new AnswerFile.Extent(1, ByteBuffer.wrap(file).getInt());
+  }
 
   /** An element of {@link #index}. */
   public static long indexed(String receipt, long offset) {

@@ -3,7 +3,6 @@ package org.accrete.control.state;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.wire.StoredCodec;
 import org.accrete.core.wire.Tag;
@@ -14,11 +13,6 @@ import org.accrete.core.wire.Tag;
  */
 @Tag(75)
 public record DatasetRecord(@Tag(1) String dataset, @Tag(2) Part file) implements CatalogueEntry {
-  /** No block of a load may have one of these few ordinals. */
-  public static final int FIRST_ORDINAL = TemporaryRuns.END_ORDINAL;
-
-  private static final int ORDINALS = 64;
-
   /**
    * What the file holds.
    *
@@ -43,10 +37,6 @@ public record DatasetRecord(@Tag(1) String dataset, @Tag(2) Part file) implement
       int end = Integer.BYTES + ByteBuffer.wrap(file).getInt();
       return StoredCodec.decode(Contents.class, Arrays.copyOfRange(file, Integer.BYTES, end));
     }
-  }
-
-  public static boolean hasOrdinal(int ordinal) {
-    return ordinal >= FIRST_ORDINAL && ordinal < FIRST_ORDINAL + ORDINALS;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.accrete.control.state;
 
+import org.accrete.core.storage.TemporaryRuns;
+import org.accrete.core.table.Part;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -14,6 +16,24 @@ import org.accrete.core.wire.Tag;
 public record LostDecisions(
     @Tag(1) long firstLostTable, @Tag(2) long firstOwnTable, @Tag(3) long lastFormerVersion)
     implements CatalogueEntry {
+  private static final int ORDINALS = 64;
+
+  /** The files of a {@link DatasetRecord} are known by a few ordinals from this one on. */
+  public static final int FIRST_RECORD_ORDINAL = TemporaryRuns.END_ORDINAL;
+
+  /** The same for {@link ArchivedQueries}. */
+  public static final int FIRST_ARCHIVE_ORDINAL = FIRST_RECORD_ORDINAL + ORDINALS;
+
+  /** No block of a load may have one of those ordinals. */
+  public static boolean reserves(int ordinal) {
+    return ordinal >= FIRST_RECORD_ORDINAL && ordinal < FIRST_ARCHIVE_ORDINAL + ORDINALS;
+  }
+
+  /** Whether the file holds what a lost decision moved out of others. */
+  public static boolean seeks(Part file) {
+    return reserves(file.ordinal());
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.LOST_DECISIONS, 0);

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,6 +24,8 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.ArchivedQueries;
+import org.accrete.control.state.IdCounters;
+import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TableParts;
@@ -37,13 +42,15 @@ import org.junit.jupiter.api.Test;
 /** A script runs more small queries than the catalogue keeps, and each answer is its number. */
 class ArchiveTest {
   private static final int QUERIES = 1_300;
+  private static final int EARLY_QUERIES = 100;
 
   private final LeaderFixture cluster =
       new LeaderFixture(List.of(), each -> each.fusedQueries = new Nodes(each));
   private final List<Long> queries = new ArrayList<>();
+  private final ByteArrayOutputStream earlyLog = new ByteArrayOutputStream();
 
   @BeforeEach
-  void runTheScript() {
+  void runTheScript() throws IOException {
     for (int number = 0; number < QUERIES; number++) {
       long query = submit(number);
       cluster.pass(20);
@@ -52,6 +59,10 @@ class ArchiveTest {
               new LeaderRequest.Await(query, 1_000_000_000),
               Optional.of(Origin.of(LeaderFixture.ADA, 1)));
       queries.add(query);
+      if (queries.size() == EARLY_QUERIES) {
+        cluster.pass(1_000);
+        cluster.committedState.snapshot(earlyLog);
+      }
     }
     cluster.pass(80_000);
   }
@@ -64,17 +75,7 @@ class ArchiveTest {
         listedParts().size());
     cluster.replaceLeader();
     cluster.answerFiles.keySet().retainAll(listedParts());
-    for (int number = 0; number < QUERIES; number++) {
-      QueryResult result =
-          cluster
-              .ask(new LeaderRequest.FindResult(queries.get(number)), LeaderReply.Outputs.class)
-              .result();
-      AnswerFile.Slice slice = result.relations().getFirst().slice().orElseThrow();
-      assertArrayEquals(
-          answer(number),
-          slice.extent().within(Objects.requireNonNull(cluster.answerFiles.get(slice.part()))));
-      assertEquals(program(number), result.program());
-    }
+    assertAnswers(QUERIES);
     assertEquals(queries.getFirst(), submit(0));
     cluster.pass(RequestReceipt.KEPT_MILLIS);
     assertEquals(queries.get(1), submit(1));
@@ -112,6 +113,41 @@ class ArchiveTest {
     LeaderRequest more = new LeaderRequest.Submit(LeaderFixture.ADA, request(QUERIES));
     String message = cluster.refusal(more).message();
     assertTrue(message.contains("are %d, %d, ".formatted(queries.get(0), queries.get(1))), message);
+  }
+
+  @Test
+  void aClusterThatIsRecoveredFromBeforeTheArchivesFindsItsAnswersInThem() throws IOException {
+    cluster.answerFiles.keySet().retainAll(listedParts());
+    cluster.committedState.restore(new ByteArrayInputStream(earlyLog.toByteArray()));
+    listedParts().forEach(part -> cluster.unavailable.add(part.table()));
+    IdCounters used = cluster.state().counters();
+    RepartitioningTest.takeOverAfter(
+        cluster,
+        List.of(
+            new LostDecisions(used.nextTable(), 10_000, 10_000),
+            new IdCounters(10_000, 10_000, 10_000)),
+        List.of());
+    cluster.pass(20_000);
+    cluster.unknownRecords =
+        cluster.answerFiles.keySet().stream().filter(LostDecisions::seeks).toList();
+    cluster.pass(20_000);
+
+    assertAnswers(EARLY_QUERIES);
+    assertEquals(0, cluster.state().count(LostDecisions.class));
+  }
+
+  private void assertAnswers(int count) {
+    for (int number = 0; number < count; number++) {
+      QueryResult result =
+          cluster
+              .ask(new LeaderRequest.FindResult(queries.get(number)), LeaderReply.Outputs.class)
+              .result();
+      AnswerFile.Slice slice = result.relations().getFirst().slice().orElseThrow();
+      assertArrayEquals(
+          answer(number),
+          slice.extent().within(Objects.requireNonNull(cluster.answerFiles.get(slice.part()))));
+      assertEquals(program(number), result.program());
+    }
   }
 
   private Set<Part> listedParts() {

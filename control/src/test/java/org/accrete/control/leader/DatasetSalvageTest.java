@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** A log ends before a table was replaced, and the cluster is recovered from it. */
 class DatasetSalvageTest extends QueryScenario {
-  private static final Part RECORD = new Part(999, 0, DatasetRecord.FIRST_ORDINAL, 1, 8, 0);
+  private static final Part RECORD = new Part(999, 0, LostDecisions.FIRST_RECORD_ORDINAL, 1, 8, 0);
 
   @Test
   void nothingGoesOnFromWhatTheLostDecisionsReplaced() {

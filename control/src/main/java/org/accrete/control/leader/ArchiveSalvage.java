@@ -1,0 +1,82 @@
+package org.accrete.control.leader;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.accrete.control.data.CatalogueGc;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.query.AnswerWriter;
+import org.accrete.control.state.ArchivedQueries;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEdits;
+import org.accrete.control.state.IrreplaceableTable;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
+import org.accrete.core.wire.StoredCodec;
+
+/**
+ * After a recovery, finds the small answers that were archived after the log's end, and whose first
+ * files were then freed. Of an archive it takes only the queries that the catalogue still has.
+ */
+final class ArchiveSalvage {
+  private record Candidate(AnswerFile.Slice records, List<Long> queries) {}
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final CatalogueGc catalogueGc;
+
+  /** Only those that have a query of the catalogue. */
+  private final List<Candidate> candidates = new ArrayList<>();
+
+  ArchiveSalvage(
+      WorkingState workingState, ReplicaTracker replicaTracker, CatalogueGc catalogueGc) {
+    this.workingState = workingState;
+    this.replicaTracker = replicaTracker;
+    this.catalogueGc = catalogueGc;
+    state = workingState.state();
+  }
+
+  void consider(Part file, byte[] bytes) {
+    AnswerFile.Extent records = ArchivedQueries.recordsIn(bytes);
+    List<Long> queries =
+        StoredCodec.decode(CatalogueEdits.class, records.within(bytes)).puts().stream()
+            .filter(QueryOutcome.class::isInstance)
+            .map(entry -> ((QueryOutcome) entry).query())
+            .filter(query -> state.find(QueryOutcome.class, query).isPresent())
+            .sorted()
+            .toList();
+    if (!queries.isEmpty()) {
+      candidates.add(new Candidate(new AnswerFile.Slice(file, records), queries));
+    }
+  }
+
+  void step() {
+    Set<Long> lost = replicaTracker.unavailable();
+    for (Candidate candidate : List.copyOf(candidates)) {
+      List<QueryOutcome> outcomes =
+          candidate.queries.stream()
+              .flatMap(query -> state.find(QueryOutcome.class, query).stream())
+              .toList();
+      if (outcomes.stream()
+          .flatMap(QueryOutcome::slices)
+          .anyMatch(slice -> lost.contains(slice.part().table()))) {
+        candidates.remove(candidate);
+        adopt(candidate.records, outcomes);
+      }
+    }
+  }
+
+  private void adopt(AnswerFile.Slice records, List<QueryOutcome> outcomes) {
+    AnswerWriter.list(workingState, records.part());
+    workingState.put(new IrreplaceableTable(records.part().table()));
+    workingState.put(ArchivedQueries.of(state, outcomes, records));
+    outcomes.forEach(catalogueGc::forget);
+    workingState.put(state.epoch().nextReportVersion());
+    workingState.logAfterCommit(
+        outcomes.size()
+            + " answers were archived after the recovered log's end, and were taken from there");
+  }
+}
