@@ -50,7 +50,7 @@ final class SmallQueryFlaws {
           new Flaw(
               "ANSWER_TABLE_IS_NOT_OPEN",
               drill("SMALL_ANSWERS_OUTLIVE_A_HOLDER"),
-              edit("OrdersBuilder", "open.add(answers.table())", "{}")),
+              edit("Catalogue", "open.add(answers.table())", "{}")),
           new Flaw(
               "ANSWER_SYNCED_IN_AN_EARLIER_EPOCH",
               test("SmallQueriesTest", "aFileOfAnEarlierEpochIsWrittenAgain"),
