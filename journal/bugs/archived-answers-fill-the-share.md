@@ -8,5 +8,18 @@
 
 **Test.** `ArchiveTest.aRefusalForTooManyAnswersNamesArchivedOnesToDrop`, for the share of the disks.
 
-**Open: the heap can fill before any refusal.** The same tester's loop of staged queries, each with 30 outputs of 24 columns, once ended a node of 512M at the 466th. The node restarted and finished that query.
-Two histograms over 129 such queries showed the heap growing by about 9 KB for each output, before any was archived. About half was in small hash sets and strings, whose holder was not found. Each archived table is now charged 2 KiB more, so that the refusal should come at about 5,000 tables on such a node, where the crash came at 14,000. No test shows it.
+## The heap could fill before any refusal
+
+**How it showed.** The same tester's loop of staged queries, each with 30 outputs of 24 columns, once ended a node of 512M at the 466th. The heap grew by about 9 KB for each output.
+
+**A first fix, on a guess.** Each archived table was charged 2 KiB more. That does bring the refusal at query 211, with 68 of 128 MiB in use, but the holder had not been found.
+
+**Cause.** A heap dump, summed by the field that holds each object, showed 22 MB in `ManifestView.listings`. Repair asks about each of a node's partitions of each table, and the view kept a set for every answer, though 23 of 24 were empty. That was 3.6 KB a table.
+
+A second dump, with 300 rows in each output, showed a relative. Storage keeps about 520 bytes for each file that it holds, and the catalogue charges 100. On a few nodes, each holds most of a table's files.
+
+**Fix.** A table of under 64 parts has no listing, and larger ones have smaller sets. The files of answers have a budget of their own, which grows with the number of nodes.
+
+**Cost.** A lone node of 512M refuses queries once answers have about 51,000 files.
+
+**Test.** `ManifestViewTest` and `AnswerFilesTest`.

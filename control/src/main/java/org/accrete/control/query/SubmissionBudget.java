@@ -35,6 +35,9 @@ final class SubmissionBudget {
 
   private static final long LEAST_SAMPLE_BYTES = 4 << 10;
 
+  /** What a node's storage keeps on the heap for each file that it holds, with its parity. */
+  private static final long HEAP_BYTES_PER_FILE = 520;
+
   private final Catalogue state;
   private final Ledger ended;
 
@@ -48,6 +51,9 @@ final class SubmissionBudget {
   private List<Long> keptQueries = List.of();
 
   private Ledger kept = new Ledger();
+
+  /** The files of staged answers, expendable or not, with all their copies. */
+  private final Ledger answerFiles = new Ledger();
 
   /** The least that ended queries have taken in this term. */
   private long inheritedBytes = Long.MAX_VALUE;
@@ -105,7 +111,7 @@ final class SubmissionBudget {
 
   /** Refuses a query of an analyst whose answers, which may not be deleted, take their share. */
   void checkRoomForAnswer(String analyst) {
-    if (isFullOfAnswers(analyst)) {
+    if (isFullOfAnswers(analyst) || isFullOfFiles(analyst)) {
       sumKept(); // Some may just have been dropped.
     }
     if (isFullOfAnswers(analyst)) {
@@ -114,7 +120,24 @@ final class SubmissionBudget {
                       + " some with `accrete drop --query ID`, or give the nodes more --memory")
                   .formatted(kept.heldBy(analyst) >> 20)
               + ArchivedQueries.adviceOnDropping(state, analyst));
+    } else if (isFullOfFiles(analyst)) {
+      throw Refusal.failed(
+          ("your answers have %d files on each node, which is your share; drop some with `accrete"
+                      + " drop --query ID`, or give the nodes more --memory")
+                  .formatted(answerFiles.heldBy(analyst) / nodes())
+              + ArchivedQueries.adviceOnDropping(state, analyst));
     }
+  }
+
+  /** The fewer the nodes, the more of each table's files every one of them holds. */
+  private boolean isFullOfFiles(String analyst) {
+    return answerFiles.heldBy(analyst)
+        > answerFiles.level(nodes() * capacityBytes() / HEAP_BYTES_PER_FILE);
+  }
+
+  /** Nodes that are away count too, so that a fault refuses no query. */
+  private long nodes() {
+    return Math.max(1, state.members().size());
   }
 
   private boolean isFullOfAnswers(String analyst) {
@@ -132,6 +155,23 @@ final class SubmissionBudget {
     state
         .all(ArchivedQueries.class)
         .forEach(each -> kept.add(each.analyst(), state.charges().ofArchive(each)));
+    answerFiles.clear();
+    for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
+      if (!outcome.answers().isEmpty()) {
+        String analyst = state.get(SubmissionEntry.class, outcome.query()).caller().analyst();
+        answerFiles.add(analyst, filesOf(outcome.answers().values()));
+      }
+    }
+    state
+        .all(ArchivedQueries.class)
+        .forEach(each -> answerFiles.add(each.analyst(), filesOf(each.stagedTables())));
+  }
+
+  private long filesOf(Collection<Long> tables) {
+    return tables.stream()
+        .filter(state::hasTable)
+        .mapToLong(table -> (long) state.copiesOf(table) * state.parts(table).size())
+        .sum();
   }
 
   /** Whether this capacity would cost no answer and no running query. */

@@ -38,7 +38,7 @@ public record ArchivedQueries(
     implements CatalogueEntry {
   private static final int MOST_NAMED = 100;
 
-  /** Every node tracks a table and its files, which takes far more than the table's entries. */
+  /** Three copies of the catalogue, its charges and the manifest each have a map of the tables. */
   private static final long EXTRA_BYTES_PER_TABLE = 2 << 10;
 
   /** One table of a query's answer. */

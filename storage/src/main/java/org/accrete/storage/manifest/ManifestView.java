@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
@@ -16,6 +15,9 @@ import org.accrete.core.table.Part;
 
 /** Answers questions about the latest manifest. */
 public final class ManifestView {
+  /** A shorter list is searched each time, since its listings would take many times its size. */
+  private static final int FEWEST_LISTED_PARTS = 64;
+
   private final NodeId self;
 
   /** By table and partition, for only the partitions that this node has asked about. */
@@ -100,15 +102,18 @@ public final class ManifestView {
     List<Part> parts = manifest.committed().get(table);
     if (parts == null) {
       return Set.of();
+    } else if (parts.size() < FEWEST_LISTED_PARTS) {
+      return inPartition(parts, partition);
     }
     return listings
         .computeIfAbsent(table, _ -> new HashMap<>())
-        .computeIfAbsent(
-            partition,
-            _ ->
-                parts.stream()
-                    .filter(part -> partitionOf(part) == partition)
-                    .collect(Collectors.toCollection(LinkedHashSet::new)));
+        .computeIfAbsent(partition, _ -> inPartition(parts, partition));
+  }
+
+  /** In their order. Most partitions have one part or none, and those sets are the smallest. */
+  private Set<Part> inPartition(List<Part> parts, int partition) {
+    List<Part> found = parts.stream().filter(part -> partitionOf(part) == partition).toList();
+    return found.size() < 2 ? Set.copyOf(found) : new LinkedHashSet<>(found);
   }
 
   /** A load's block can have the ordinal of a run, as half of a restore's do. */
