@@ -14,11 +14,13 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Attendance;
@@ -35,6 +37,9 @@ import org.accrete.storage.local.BudgetedMemory;
  * one, a node says only which nodes answer it, which {@code /health} tells anybody.
  */
 final class MetricsRoute {
+  /** Prometheus gives up after ten seconds, and would then not hear that the leader is silent. */
+  static final Duration PATIENCE = Duration.ofSeconds(9);
+
   /** A class of its own, so that a node that nobody scrapes never loads the library. */
   private static final class Jvm {
     static final PrometheusRegistry REGISTRY = new PrometheusRegistry();
@@ -48,8 +53,10 @@ final class MetricsRoute {
 
   private final ClusterService service;
   private final LocalNode localNode;
+  private final Duration patience;
 
-  MetricsRoute(ClusterService service, LocalNode localNode) {
+  MetricsRoute(ClusterService service, LocalNode localNode, Duration patience) {
+    this.patience = patience;
     this.service = service;
     this.localNode = localNode;
   }
@@ -61,8 +68,10 @@ final class MetricsRoute {
   private HttpReply scrape(RouteRequest request) {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
     int answers = 0;
+    long deadline = System.nanoTime() + patience.toNanos();
     try {
-      CompletableFuture<ClusterReport> report = service.from(request.origin()).cluster();
+      CompletableFuture<ClusterReport> report =
+          by(deadline, service.from(request.origin()).cluster());
       Optional<Attendance> leaderless = LeaderWait.unlessAbsent(report, localNode);
       if (leaderless.isPresent()) {
         withoutLeader(leaderless.get()).forEach(metrics::metricSnapshot);
@@ -70,7 +79,8 @@ final class MetricsRoute {
         cluster(await(report)).forEach(metrics::metricSnapshot);
         Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
         node().forEach(metrics::metricSnapshot);
-        queries(request.awaitListing(service::queries)).forEach(metrics::metricSnapshot);
+        queries(request.awaitListing(room -> by(deadline, service.queries(room))))
+            .forEach(metrics::metricSnapshot);
         answers = 1;
       }
     } catch (Refusal refusal) {
@@ -88,6 +98,10 @@ final class MetricsRoute {
       throw new UncheckedIOException(e);
     }
     return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static <T> CompletableFuture<T> by(long deadlineNanos, CompletableFuture<T> reply) {
+    return reply.copy().orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
   }
 
   private Stream<GaugeSnapshot> node() {
