@@ -203,6 +203,9 @@ public interface ClusterService {
   /** The final outputs. Refused as {@code FAILED} unless the query is complete. */
   CompletableFuture<QueryResult> result(long query);
 
+  /** Is refused as a request for the final outputs, or for that snapshot, would be. */
+  CompletableFuture<Void> checkResult(long query, Optional<Long> snapshot);
+
   /** One part of an {@link QueryResult}, as a table file. Close it after use. */
   CompletableFuture<PartLease> read(Part part);
 

@@ -441,6 +441,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Void> checkResult(long query, Optional<Long> snapshot) {
+    return order(new LeaderRequest.CheckResult(query, snapshot));
+  }
+
+  @Override
   public CompletableFuture<PartLease> read(Part part) {
     CompletableFuture<PartLease> read = new CompletableFuture<>();
     var _ =

@@ -400,6 +400,10 @@ public final class Leader {
       case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.caller(), r.query());
       case LeaderRequest.FindSnapshot r ->
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
+      case LeaderRequest.CheckResult(long query, Optional<Long> snapshot) ->
+          done(() ->
+              snapshot.ifPresentOrElse(
+                  sequence -> queries.snapshot(query, sequence), () -> queries.result(query)));
       case LeaderRequest.FindResult r -> DeferredReply.of(queries.result(r.query()));
     };
   }

@@ -131,6 +131,9 @@ public sealed interface LeaderRequest {
 
   record FindSnapshot(long query, long sequence) implements AboutQuery {}
 
+  /** Asks only whether the query's answer, or else that snapshot of it, can still be read. */
+  record CheckResult(long query, Optional<Long> snapshot) implements AboutQuery {}
+
   record FindResult(long query) implements AboutQuery {}
 
   record FindProfile(long query) implements AboutQuery {}

@@ -132,6 +132,7 @@ class RequestDefectsTest {
           new LeaderRequest.TakeSnapshot(ADA, running),
           new LeaderRequest.FindSnapshot(running, sequence),
           new LeaderRequest.FindResult(ended),
+          new LeaderRequest.CheckResult(ended, Optional.empty()),
           new LeaderRequest.FindProfile(ended),
           new LeaderRequest.FindTimeline(running),
           new LeaderRequest.FindDate(),

@@ -24,9 +24,13 @@ import org.accrete.server.security.TokenSigner;
  * @param followed how far this process has followed a leader
  */
 record Admission(ClusterService service, Supplier<Optional<HistoryPosition>> followed) {
-  /** These have something to say without a leader. For anything private they ask it themselves. */
+  /**
+   * These ask the leader themselves for anything private. Most have something to say without one,
+   * and a page of an output has its own question.
+   */
   private static final Pattern EXEMPT =
-      Pattern.compile("(/api/v1/queries/[^/?]+|/api/v1/cluster|/api/v1/console|/metrics)(\\?.*)?");
+      Pattern.compile(
+          "(/api/v1/(queries/[^/?]+(/outputs/[^/?]+)?|cluster|console)|/metrics)(\\?.*)?");
 
   /**
    * Refuses a revoked token, a client of another history, and a change whose client has gone.

@@ -81,7 +81,7 @@ public final class HttpApi implements RequestHandler {
     this.consoleUrl = consoleUrl;
     heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
     ClusterRoutes cluster = new ClusterRoutes(service, localNode);
-    ResultCache results = new ResultCache(service, compiler, System::nanoTime);
+    ResultCache results = new ResultCache(service, compiler);
     cluster.addTo(routeTable);
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);
@@ -97,7 +97,7 @@ public final class HttpApi implements RequestHandler {
     pages.addTo(routeTable);
     new WhyRoute(service, compiler, results, pages, localNode.heap()).addTo(routeTable);
     routeTable.add("GET", "/api/v1/console", _ -> ConsoleFile.PAGE);
-    new MetricsRoute(service, localNode).addTo(routeTable);
+    new MetricsRoute(service, localNode, MetricsRoute.PATIENCE).addTo(routeTable);
   }
 
   @Override

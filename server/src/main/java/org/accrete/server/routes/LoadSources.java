@@ -82,7 +82,7 @@ final class LoadSources {
 
   /** A large generator keeps tens of megabytes, for as long as it is here. */
   private final LruCache<GeneratorSpec, LazySource> generators =
-      new LruCache<>(GeneratorSpec::heapBytes, MOST_GENERATOR_BYTES);
+      new LruCache<>((spec, _) -> spec.heapBytes(), MOST_GENERATOR_BYTES);
 
   LoadSources(AllowedFolders allowed) {
     this.allowed = allowed;

@@ -4,37 +4,48 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 
 /** A cache of the few values that were used last. Safe for any thread. */
 final class LruCache<K, V> {
   private static final int CAPACITY = 32;
 
-  private final LinkedHashMap<K, V> values = new LinkedHashMap<>();
-  private final ToLongFunction<K> bytesOf;
+  private record Weighed<V>(V value, long bytes) {}
+
+  private final LinkedHashMap<K, Weighed<V>> values = new LinkedHashMap<>();
+  private final ToLongBiFunction<K, V> bytesOf;
   private final long mostBytes;
 
   LruCache() {
-    this(_ -> 0, 0);
+    this((_, _) -> 0, 0);
   }
 
   /** One that also keeps within so many bytes, unless its latest value alone takes more. */
-  LruCache(ToLongFunction<K> bytesOf, long mostBytes) {
+  LruCache(ToLongBiFunction<K, V> bytesOf, long mostBytes) {
     this.bytesOf = bytesOf;
     this.mostBytes = mostBytes;
   }
 
   /** Two threads that miss at once may both compute. */
   V get(K key, Supplier<V> compute) {
-    V value = find(key).orElseGet(compute);
-    put(key, value);
-    return value;
+    Weighed<V> found = find(key).orElseGet(() -> weigh(key, compute.get()));
+    keep(key, found);
+    return found.value();
   }
 
-  synchronized void put(K key, V value) {
+  void put(K key, V value) {
+    keep(key, weigh(key, value));
+  }
+
+  private Weighed<V> weigh(K key, V value) {
+    return new Weighed<>(value, bytesOf.applyAsLong(key, value));
+  }
+
+  private synchronized void keep(K key, Weighed<V> value) {
     values.putLast(key, value);
     while (values.size() > CAPACITY
-        || (values.size() > 1 && values.keySet().stream().mapToLong(bytesOf).sum() > mostBytes)) {
+        || (values.size() > 1
+            && values.values().stream().mapToLong(Weighed::bytes).sum() > mostBytes)) {
       values.pollFirstEntry();
     }
   }
@@ -43,7 +54,7 @@ final class LruCache<K, V> {
     values.keySet().removeIf(unwanted);
   }
 
-  private synchronized Optional<V> find(K key) {
+  private synchronized Optional<Weighed<V>> find(K key) {
     return Optional.ofNullable(values.get(key));
   }
 }

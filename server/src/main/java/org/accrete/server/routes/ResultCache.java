@@ -2,13 +2,12 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
@@ -20,14 +19,15 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.wire.Footprint;
 
 /**
- * Results and snapshots. They never change, so a node asks the leader once for all their pages, and
- * after that only whether a snapshot has expired.
+ * Results and snapshots. They never change, so a node fetches each from the leader once. For each
+ * page it asks only whether the result is still there, since its files outlive a drop.
  */
 final class ResultCache {
   private static final long FINAL = -1;
-  private static final Duration RECHECK_AFTER = Duration.ofSeconds(5);
+  private static final long MOST_BYTES = 4 << 20;
 
   /** An answer, with the directives that say how to show it, and without its program. */
   record CachedResult(QueryResult answer, ResultDirectives directives) {
@@ -92,16 +92,26 @@ final class ResultCache {
 
   private final ClusterService service;
   private final ProgramCompiler compiler;
-  private final LongSupplier nanos;
-  private final LruCache<Name, CachedResult> cache = new LruCache<>();
-  private final LruCache<Name, Long> recheckAtNanos = new LruCache<>();
+  private final LruCache<Name, CachedResult> cache =
+      new LruCache<>((_, result) -> Footprint.upTo(MOST_BYTES, result.answer()), MOST_BYTES);
 
-  ResultCache(ClusterService service, ProgramCompiler compiler, LongSupplier nanos) {
-    this.nanos = nanos;
+  ResultCache(ClusterService service, ProgramCompiler compiler) {
     this.compiler = compiler;
     this.service = service;
   }
 
+  /** Has the leader admit the request too. */
+  CachedResult forPage(RouteRequest request, long query, Optional<Long> snapshot) {
+    await(service.from(request.origin()).checkResult(query, snapshot));
+    return snapshot
+        .map(sequence ->
+            cache.get(
+                new Name(query, sequence),
+                () -> describe(request, await(service.snapshot(query, sequence)))))
+        .orElseGet(() -> result(request, query));
+  }
+
+  /** For a query of which the leader has just spoken. */
   CachedResult result(RouteRequest request, long query) {
     return cache.get(new Name(query, FINAL), () -> describe(request, await(service.result(query))));
   }
@@ -126,23 +136,6 @@ final class ResultCache {
     }
   }
 
-  CachedResult snapshot(RouteRequest request, long query, long sequence) {
-    Name name = new Name(query, sequence);
-    CachedResult found =
-        cache.get(name, () -> describe(request, await(service.snapshot(query, sequence))));
-    long now = nanos.getAsLong();
-    if (now - recheckAtNanos.get(name, () -> now) >= 0) {
-      // The newest snapshot's tables outlive it, so only the leader can say that it is gone.
-      await(service.snapshot(query, sequence));
-      postponeRecheck(name);
-    }
-    return found;
-  }
-
-  private void postponeRecheck(Name name) {
-    recheckAtNanos.put(name, nanos.getAsLong() + RECHECK_AFTER.toNanos());
-  }
-
   CachedResult takeSnapshot(RouteRequest request, long query) {
     QueryResult taken = await(service.from(request.origin()).snapshot(request.caller(), query));
     return describe(request, taken);
@@ -150,7 +143,6 @@ final class ResultCache {
 
   private CachedResult describe(RouteRequest request, QueryResult result) {
     Name name = new Name(result.query(), result.sequence());
-    postponeRecheck(name);
     // Another request may have compiled the program while this one waited.
     return cache.get(
         name,

@@ -81,10 +81,10 @@ final class ResultPageRoutes {
   }
 
   private ResultCache.CachedResult answer(RouteRequest request) {
-    long query = request.id("query");
-    return request.optional("snapshot").isPresent()
-        ? results.snapshot(request, query, request.id("snapshot"))
-        : results.result(request, query);
+    return results.forPage(
+        request,
+        request.id("query"),
+        request.optional("snapshot").map(_ -> request.id("snapshot")));
   }
 
   private HttpReply outputPage(RouteRequest request, ResultCache.CachedResult found) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class LruCacheTest {
   @Test
   void largeGeneratorsPushEachOtherOut() {
-    LruCache<GeneratorSpec, String> cache = new LruCache<>(GeneratorSpec::heapBytes, 40 << 20);
+    LruCache<GeneratorSpec, String> cache = new LruCache<>((spec, _) -> spec.heapBytes(), 40 << 20);
     GeneratorSpec small = new GeneratorSpec("halo-graph", 0, 1000, Map.of());
     cache.put(large(1), "kept");
     cache.put(small, "kept");

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,17 +23,12 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
-import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
 import org.accrete.server.http.RequestHeap;
-import org.accrete.server.identity.AddressBook;
-import org.accrete.server.security.AllowedFolders;
-import org.accrete.storage.local.BudgetedMemory;
-import org.accrete.storage.local.FileDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,51 +38,33 @@ class ResultCacheTest {
 
   private final HeapBudget heap = new HeapBudget(1 << 30);
   private CompletableFuture<QueryResult> leadersReply = CompletableFuture.completedFuture(SNAPSHOT);
-  private int questions;
-  private long nanos;
+  private int fetches;
   private ResultCache results;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    LocalNode node =
-        new LocalNode(
-            new NodeId("node:1"),
-            AddressBook.UNMOVED,
-            "",
-            1,
-            new BudgetedMemory(16 << 20, new FileDisk(folder)),
-            heap,
-            1,
-            AllowedFolders.NONE,
-            Optional::empty,
-            () -> Duration.ZERO,
-            CompletableFuture::new,
-            () -> false);
+    LocalNode node = LoneRoutes.node(folder, heap);
     ClusterService leader =
-        (ClusterService)
-            Proxy.newProxyInstance(
-                ResultCacheTest.class.getClassLoader(),
-                new Class<?>[] {ClusterService.class},
-                (_, _, _) -> {
-                  questions++;
-                  return leadersReply;
-                });
-    results = new ResultCache(leader, new ProgramCompiler(node), () -> nanos);
+        LoneRoutes.leader((self, method, _) -> {
+          fetches += method.getName().equals("snapshot") ? 1 : 0;
+          return method.getName().equals("from") ? self : leadersReply;
+        });
+    results = new ResultCache(leader, new ProgramCompiler(node));
   }
 
   @Test
   void aSnapshotThatTheLeaderHasForgottenIsGoneHereToo() {
-    assertEquals(SNAPSHOT, readAt(112));
+    assertEquals(SNAPSHOT, read());
     leadersReply = CompletableFuture.failedFuture(Refusal.notFound("it is gone"));
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, () -> readAt(125)).kind());
+      assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, this::read).kind());
     }
   }
 
   @Test
   void aSmallAnswerIsFollowedIntoItsArchive() {
     leadersReply = CompletableFuture.completedFuture(inFile(1));
-    readAt(0);
+    read();
     leadersReply = CompletableFuture.completedFuture(inFile(2));
     Function<ResultCache.CachedResult, QueryResult> read =
         found ->
@@ -97,8 +74,7 @@ class ResultCacheTest {
     assertEquals(
         inFile(2),
         results.reading(
-            () ->
-                new ResultCache.CachedResult(readAt(1), ResultDirectives.ofOutdated("", List.of())),
+            () -> new ResultCache.CachedResult(read(), ResultDirectives.ofOutdated("", List.of())),
             read));
   }
 
@@ -120,26 +96,38 @@ class ResultCacheTest {
   }
 
   @Test
-  void pagesShareOneQuestion() {
-    readAt(0);
-    readAt(1);
-    assertEquals(1, questions);
+  void theResultIsFetchedOnceForAllItsPages() {
+    read();
+    read();
+    assertEquals(1, fetches);
+  }
+
+  @Test
+  void largeResultsPushEachOtherOut() {
+    List<Part> parts = Collections.nCopies(50_000, new Part(1, 0, 0, 1, 8, 0));
+    var large = new QueryResult.Relation(RelationSchema.ofNumbers("a", "x"), 1, 0, parts);
+    for (long query : new long[] {1, 2, 1}) {
+      leadersReply =
+          CompletableFuture.completedFuture(new QueryResult(query, false, 7, "", List.of(large)));
+      read(query);
+    }
+    assertEquals(3, fetches);
   }
 
   @Test
   void aReaderWaitsForASlowLeader() {
-    readAt(112);
+    read();
     leadersReply = new CompletableFuture<>();
     CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
         .execute(() -> leadersReply.completeExceptionally(Refusal.notFound("it is gone")));
-    assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, () -> readAt(125)).kind());
+    assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, this::read).kind());
   }
 
   @Test
   void aSnapshotIsNotServedWithoutALeader() {
-    readAt(0);
+    read();
     leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
-    assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
+    assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, this::read).kind());
   }
 
   @Test
@@ -172,12 +160,15 @@ class ResultCacheTest {
         new QueryResult(1, true, 1, program, relations), new ProgramCache(0));
   }
 
-  private QueryResult readAt(long seconds) {
-    nanos = Duration.ofSeconds(seconds).toNanos();
+  private QueryResult read() {
+    return read(SNAPSHOT.query());
+  }
+
+  private QueryResult read(long query) {
     try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
       RouteRequest request =
           new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room);
-      return results.snapshot(request, SNAPSHOT.query(), SNAPSHOT.sequence()).answer();
+      return results.forPage(request, query, Optional.of(SNAPSHOT.sequence())).answer();
     }
   }
 }
