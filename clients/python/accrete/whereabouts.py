@@ -1,5 +1,6 @@
 """Finds a cluster and its credentials, by the same rules as the command line."""
 
+import contextlib
 import json
 import os
 import re
@@ -66,10 +67,25 @@ def _layout(folder):
         ) from None
 
 
-def _local_cluster_at(addresses):
-    ports = (match[1] for match in map(_LOOPBACK.fullmatch, addresses) if match)
-    links = (_home() / "ports" / port for port in ports)
-    return next((link.resolve() for link in links if (link / "cluster.json").exists()), None)
+def _local_cluster_at(addresses: list[str]) -> Optional[Path]:
+    """Other clusters may take the ports of one that is stopped."""
+    owners = [_owner(address) for address in addresses]
+    need_not_run = "ACCRETE_CREDENTIALS" not in os.environ and len(set(owners)) == 1
+    return next((each for each in owners if each and (need_not_run or _is_running(each))), None)
+
+
+def _owner(address: str) -> Optional[Path]:
+    port = _LOOPBACK.fullmatch(address)
+    link = port and _home() / "ports" / port[1]
+    return link.resolve() if link and (link / "cluster.json").exists() else None
+
+
+def _is_running(folder: Path) -> bool:
+    for file in folder.glob("pids/*"):
+        with contextlib.suppress(OSError, ValueError):
+            os.kill(int(file.read_text()), 0)
+            return True
+    return False
 
 
 def _certificate(file):

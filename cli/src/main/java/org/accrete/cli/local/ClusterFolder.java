@@ -43,6 +43,16 @@ public record ClusterFolder(Path path) {
     }
   }
 
+  /** Whether any of its nodes has a process. */
+  boolean isRunning() {
+    try {
+      return config().nodes().stream()
+          .anyMatch(node -> new NodeLauncher(this, node).find().isPresent());
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
   public Path credentials() {
     return path.resolve("credentials");
   }

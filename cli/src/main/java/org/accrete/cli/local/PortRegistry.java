@@ -54,7 +54,11 @@ public final class PortRegistry {
 
   /** The folder of the local cluster that has this port. */
   static Optional<Path> owner(int port) {
-    return Optional.of(links().resolve(Integer.toString(port))).filter(Files::isDirectory);
+    try {
+      return Optional.of(links().resolve(Integer.toString(port)).toRealPath());
+    } catch (IOException noOwner) {
+      return Optional.empty();
+    }
   }
 
   static void forgetDeletedClusters() {

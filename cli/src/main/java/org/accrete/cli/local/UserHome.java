@@ -14,6 +14,8 @@ public final class UserHome {
   private static final Pattern LOOPBACK =
       Pattern.compile("(?:127\\.[0-9.]+|localhost|\\[::1\\]):([0-9]{1,5})");
 
+  private static final String CREDENTIALS = "ACCRETE_CREDENTIALS";
+
   private UserHome() {}
 
   static Path folder() {
@@ -50,20 +52,32 @@ public final class UserHome {
     return LOOPBACK.matcher(address).matches();
   }
 
-  /** The local cluster that one of these addresses belongs to. */
+  /**
+   * The local cluster at these addresses. Other clusters may take the ports of one that is stopped.
+   * So that counts only if it has all of the addresses, and no credentials are named.
+   */
   public static Optional<ClusterFolder> clusterAt(List<String> addresses) {
-    return addresses.stream()
-        .map(LOOPBACK::matcher)
-        .filter(Matcher::matches)
-        .flatMap(address -> PortRegistry.owner(Integer.parseInt(address.group(1))).stream())
-        .map(ClusterFolder::new)
-        .filter(ClusterFolder::exists)
+    List<Optional<ClusterFolder>> owners = addresses.stream().map(UserHome::ownerOf).toList();
+    boolean needNotRun =
+        System.getenv(CREDENTIALS) == null && owners.stream().distinct().count() == 1;
+    return owners.stream()
+        .flatMap(Optional::stream)
+        .distinct()
+        .filter(folder -> needNotRun || folder.isRunning())
         .findFirst();
+  }
+
+  private static Optional<ClusterFolder> ownerOf(String address) {
+    return Optional.of(LOOPBACK.matcher(address))
+        .filter(Matcher::matches)
+        .flatMap(port -> PortRegistry.owner(Integer.parseInt(port.group(1))))
+        .map(ClusterFolder::new)
+        .filter(ClusterFolder::exists);
   }
 
   /** The credentials of the cluster at these addresses, when the command line names none. */
   public static Path credentialsFor(List<String> addresses) {
-    String chosen = System.getenv("ACCRETE_CREDENTIALS");
+    String chosen = System.getenv(CREDENTIALS);
     if (chosen != null) {
       return Path.of(chosen);
     }
