@@ -107,3 +107,38 @@ def test_a_reload_outlives_the_node_that_signed_the_tab_in(browser: Any, doomed:
         browser.driver.refresh()
         assert browser.driver.title != "False"
         browser.sees("#health", "3 of 4 nodes up")
+
+
+STORED = """
+  const places = [sessionStorage, localStorage].map(Object.entries);
+  return JSON.stringify([places, document.cookie, document.referrer, window.name]);
+"""
+
+
+def test_no_other_page_finds_the_token_in_the_tab(browser: Any, tmp_path: Path) -> None:
+    """A browser lets all files share their storage, whoever wrote them."""
+    (tmp_path / "other.html").write_text("<title>Another user's file</title>")
+    with running(tmp_path / "cluster", 1) as cluster:
+        browser.sign_in(cluster)
+        node = cluster.status()["nodes"][0]
+        seen = browser.driver.current_url + browser.driver.execute_script(STORED)
+        with taking_over(node):
+            for page in ((tmp_path / "other.html").as_uri(), f"http://{node['id']}/"):
+                browser.driver.get(page)
+                seen += browser.driver.execute_script(STORED)
+            assert browser.driver.title == "False"
+
+    signature = (tmp_path / "cluster/credentials/operator.token").read_text().split(".")[-1].strip()
+    assert signature not in seen and signature.encode().hex() not in seen
+
+
+def test_a_reload_outlives_a_restart_of_its_node(browser: Any, tmp_path: Path) -> None:
+    with running(tmp_path / "cluster", 1) as cluster:
+        browser.sign_in(cluster)
+        browser.click("New query")
+        os.kill(cluster.status()["nodes"][0]["pid"], signal.SIGKILL)
+        browser.sees("#trouble", "cannot answer")
+        accrete.start(tmp_path / "cluster")
+        browser.driver.refresh()
+        browser.sees("#health", "1 of 1")
+        browser.sees("#user", "operator")

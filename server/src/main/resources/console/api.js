@@ -4,6 +4,7 @@
 import { bindToNode, concealed, expectedProof, isSafeToAsk, isTokenOf } from "./bound-token.js";
 import { checkedFetch } from "./checksum.js";
 import { notePosition, positionHeader } from "./position.js";
+import { forgetToken, storedToken, storeToken } from "./stored-token.js";
 
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
@@ -19,7 +20,7 @@ export const home =
     ? `http://${new URLSearchParams(location.search).get("node")}`
     : location.origin;
 
-const [TOKEN_KEY, NODES_KEY] = [`token of ${home}`, `nodes of ${home}`];
+const NODES_KEY = `nodes of ${home}`;
 
 /** Those that failed come last. */
 const origins = new Set(
@@ -39,11 +40,11 @@ export class Refusal extends Error {
 }
 
 export const token = {
-  get: () => sessionStorage.getItem(TOKEN_KEY),
-  set: (value) => sessionStorage.setItem(TOKEN_KEY, value),
+  get: () => storedToken(home),
+  set: (value) => storeToken(home, value),
   /** The name that the token begins with. It means something only once a node has taken the token. */
   holder: () => token.get().split(".").slice(0, -2).join("."),
-  forget: () => sessionStorage.removeItem(TOKEN_KEY),
+  forget: () => forgetToken(home),
 };
 
 export const get = (path) => call("GET", path, undefined, SILENCE_MILLIS);
@@ -118,7 +119,6 @@ async function withToken(origin, signal, send) {
   }
   const bound = await bindToNode(token.get(), origin, signal);
   boundTokens.set(origin, { token: token.get(), bound });
-  if (origin === location.origin) sessionStorage.setItem("token", bound);
   return send(bound);
 }
 

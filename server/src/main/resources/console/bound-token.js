@@ -1,7 +1,7 @@
 // Without TLS, any user of a machine can listen on a dead node's loopback port. So the token itself
 // is not sent there, and a reply must prove its origin: see "Tokens without TLS" in docs/reference/api.md.
 
-import { utf8 } from "./checksum.js";
+import { hex, utf8 } from "./checksum.js";
 
 const LOOPBACK = /^(127(\.\d+){3}|\[::1\])$/;
 
@@ -68,8 +68,4 @@ async function hmac(token, text) {
   const algorithm = { name: "HMAC", hash: "SHA-256" };
   const key = await crypto.subtle.importKey("raw", utf8(token), algorithm, false, ["sign"]);
   return crypto.subtle.sign(algorithm, key, utf8(text));
-}
-
-function hex(buffer) {
-  return [...new Uint8Array(buffer)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
 }

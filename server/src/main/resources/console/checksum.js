@@ -9,6 +9,10 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, crc) => {
 
 export const utf8 = (text) => new TextEncoder().encode(text);
 
+export function hex(buffer) {
+  return [...new Uint8Array(buffer)].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 /** Like `fetch`, but a damaged request has no effect, and a damaged reply is an error. */
 export async function checkedFetch(address, request) {
   const url = new URL(address);
