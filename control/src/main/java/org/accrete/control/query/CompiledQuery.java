@@ -15,6 +15,7 @@ import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
@@ -36,8 +37,10 @@ import org.accrete.core.rows.RelationSchema;
  * A request's program and facts, checked. Making one can take a while.
  *
  * @param links those of its text, if it saves its outputs
+ * @param withFacts the relations for which the program's text has facts
  */
-record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Links links) {
+record CompiledQuery(
+    Program program, Map<String, List<RowBlock>> supplied, Links links, Set<String> withFacts) {
 
   /** A block of a few bytes can decode to millions of values. */
   private static final long MOST_SUPPLIED_VALUES = 2 << 20;
@@ -56,6 +59,14 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
     Recipe.Input input() {
       return new Recipe.Input(dataset, stored.name(), stored.version());
     }
+  }
+
+  CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Links links) {
+    this(
+        program,
+        supplied,
+        links,
+        program.facts().stream().map(Fact::relation).collect(Collectors.toSet()));
   }
 
   static CompiledQuery of(QueryRequest request, ProgramCache programs) {
@@ -166,30 +177,30 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Link
                     given.getOrDefault("relation", name)))
             .toList();
     boolean factsWillDo =
-        usual.flatMap(dataset -> dataset.find(name)).isEmpty() && !program.factsOf(name).isEmpty();
+        usual.flatMap(dataset -> dataset.find(name)).isEmpty() && withFacts.contains(name);
     return !named.isEmpty() || factsWillDo ? named : List.of(source(input, usual, name));
   }
 
   private Source source(Relation input, Optional<DatasetEntry> dataset, String name) {
-    String derived =
-        program.rules().stream().anyMatch(rule -> rule.head().relation().equals(name))
-            ? ". If its rules give all of its rows, declare it in their file, with no .input"
-            : "";
     DatasetEntry.StoredRelation stored =
-        dataset
-            .flatMap(found -> found.find(name))
-            .orElseThrow(() ->
-                Refusal.badRequest(
-                    "the program reads %s, but %s; load it, or give its rows with -F or --fact%s"
-                        .formatted(
-                            name,
-                            dataset
-                                .map(found -> "data set " + found.name() + " has no such relation")
-                                .orElse("no data set was named"),
-                            derived)));
+        dataset.flatMap(found -> found.find(name)).orElseThrow(() -> missing(dataset, name));
     DatasetManager.checkSchema(
         dataset.orElseThrow().name(), stored.schema(), schema(input, input.types()));
     return new Source(dataset.orElseThrow().name(), stored);
+  }
+
+  private Refusal missing(Optional<DatasetEntry> dataset, String name) {
+    return Refusal.badRequest(
+        "the program reads %s, but %s; load it, or give its rows with -F or --fact%s"
+            .formatted(
+                name,
+                dataset
+                    .map(found -> "data set " + found.name() + " has no such relation")
+                    .orElse("no data set was named"),
+                program.rules().stream().anyMatch(rule -> rule.head().relation().equals(name))
+                    ? ". If its rules give all of its rows, declare it in their file, with no"
+                        + " .input"
+                    : ""));
   }
 
   private static RowBlock decode(Relation relation, byte[] bytes, SymbolDictionary symbols) {

@@ -1,5 +1,7 @@
 package org.accrete.control.state;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -50,7 +52,12 @@ public record DatasetEntry(
     @Tag(11) long lastAppend)
     implements CatalogueEntry {
 
+  private static final Comparator<StoredRelation> BY_NAME =
+      Comparator.comparing(StoredRelation::name);
+
+  /** Keeps the relations in the order of their names, for {@link #find}. */
   public DatasetEntry {
+    relations = relations.stream().sorted(BY_NAME).toList();
     if (!intermediates.isEmpty()) {
       Set<Long> recipes =
           relations.stream().map(StoredRelation::created).collect(Collectors.toSet());
@@ -283,7 +290,8 @@ public record DatasetEntry(
   }
 
   public Optional<StoredRelation> findAmongAll(String relation) {
-    return allRelations().stream().filter(stored -> stored.name().equals(relation)).findAny();
+    return find(relation)
+        .or(() -> intermediates.stream().filter(each -> each.name().equals(relation)).findAny());
   }
 
   /** A tag of this version. */
@@ -362,7 +370,9 @@ public record DatasetEntry(
   }
 
   public Optional<StoredRelation> find(String relation) {
-    return relations.stream().filter(stored -> stored.name().equals(relation)).findAny();
+    var wanted = new StoredRelation(RelationSchema.ofNumbers(relation), 0, RowOrigin.UNRECORDED);
+    int at = Collections.binarySearch(relations, wanted, BY_NAME);
+    return at < 0 ? Optional.empty() : Optional.of(relations.get(at));
   }
 
   /** The numbers that its relations' recipes have, for those that were saved. */
