@@ -73,6 +73,11 @@ public final class Attempts {
     }
   }
 
+  /** Whether a defect that is thrown now would fail only one item. */
+  public boolean isUnderWay() {
+    return undoLog != null;
+  }
+
   /** For a change in the leader's memory that must agree with the catalogue. */
   public void onUndo(Runnable undo) {
     if (undoLog != null) {

@@ -27,6 +27,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SnapshotWatermark;
@@ -65,8 +66,16 @@ final class QueryFinisher {
   /** Ends the query with no answer. */
   void stop(ActiveQuery run, QueryState ending, String reason) {
     stages.abandon(run, "it is ending");
+    closeHistory(run);
+    stopWithoutHistory(run, ending, reason);
+  }
+
+  /** Only exchanges the query's entries, and so runs none of the code that may have failed it. */
+  void stopWithoutHistory(ActiveQuery run, QueryState ending, String reason) {
+    run.discardPlan();
+    state.find(RunningStage.class, run.id()).ifPresent(workingState::remove);
     state.all(PublishedSnapshot.class, run.id()).forEach(workingState::remove);
-    end(run, ending, reason, Map.of(), List.of());
+    putOutcome(run, ending, reason, Map.of(), List.of(), Map.of(), Optional.empty());
   }
 
   void complete(ActiveQuery run, NextAction.Done done) {
@@ -121,7 +130,9 @@ final class QueryFinisher {
               relation, new QueryOutcome.SmallAnswer(answer.rows(), answer.digest(), slice));
           rows.put(relation, answer.rows());
         });
-    end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers, Optional.of(shared));
+    List<String> notes = notes(run, rows);
+    closeHistory(run);
+    putOutcome(run, QueryState.COMPLETE, "", Map.of(), notes, answers, Optional.of(shared));
   }
 
   private static Map<String, Table> sortedAnswers(ActiveQuery run, NextAction.Done done) {
@@ -197,10 +208,16 @@ final class QueryFinisher {
       String reason,
       Map<String, Long> answers,
       List<String> notes) {
-    end(run, ending, reason, answers, notes, Map.of(), Optional.empty());
+    closeHistory(run);
+    putOutcome(run, ending, reason, answers, notes, Map.of(), Optional.empty());
   }
 
-  private void end(
+  private void closeHistory(ActiveQuery run) {
+    historyRecorder.recovered(run);
+    historyRecorder.endTimeline(run);
+  }
+
+  private void putOutcome(
       ActiveQuery run,
       QueryState ending,
       String reason,
@@ -208,8 +225,6 @@ final class QueryFinisher {
       List<String> notes,
       Map<String, QueryOutcome.SmallAnswer> smallAnswers,
       Optional<SharedProgram.Difference> sharedProgram) {
-    historyRecorder.recovered(run);
-    historyRecorder.endTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
     workingState.logAfterCommit(
         "query %d of %s ended after %d ms: %s"

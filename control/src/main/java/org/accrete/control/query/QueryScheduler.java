@@ -159,7 +159,13 @@ final class QueryScheduler {
   }
 
   void stop(ActiveQuery run, QueryState ending, String reason) {
-    finisher.stop(run, ending, reason);
+    Runnable usual = () -> finisher.stop(run, ending, reason);
+    if (workingState.attempts().isUnderWay()) {
+      usual.run();
+    } else {
+      // The defect that failed the query may lie in its history, and recur as that is written.
+      workingState.attempts().run(usual, _ -> finisher.stopWithoutHistory(run, ending, reason));
+    }
     run.compiled.cancel(false);
     smallQueries.release(run);
     remove(run);
