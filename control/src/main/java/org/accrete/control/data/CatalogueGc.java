@@ -91,6 +91,7 @@ public final class CatalogueGc {
                 .filter(receipt -> !receipt.isKeptForGood() && !isOfKeptQuery(receipt))
                 .toList());
     removeIf(TablePin.class, pin -> now > pin.untilMillis());
+    RelationReads.outdatedPins(state).forEach(workingState::remove);
     removeIf(
         RefreshEntry.class,
         refresh ->

@@ -34,10 +34,8 @@ public final class RelationReads {
   private static final long BACKUP_MILLIS = 30 * 60_000;
 
   private static final long BACKUP_BYTES_PER_MILLI = 5_000;
-  private static final int MOST_PINS = 4096;
-
-  /** Leaves room for the pins of pages. */
-  private static final int MOST_BACKUPS = MOST_PINS / 2;
+  private static final int MOST_BACKUPS = 2048;
+  private static final String PAGES = "pages/";
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -57,7 +55,7 @@ public final class RelationReads {
    */
   public QueryResult.Relation locate(String dataset, String relation, Optional<String> numbering) {
     DatasetEntry.StoredRelation stored = DatasetManager.stored(datasets.named(dataset), relation);
-    String prefix = "pages/%s/%s@%d/".formatted(dataset, relation, stored.version());
+    String prefix = pagesOf(dataset, stored);
     List<Long> tables =
         numbering
             .flatMap(earlier -> state.find(TablePin.class, prefix + earlier))
@@ -69,6 +67,30 @@ public final class RelationReads {
       renew(prefix + Digest.format(name), tables);
     }
     return rowsIn(tables, stored, name);
+  }
+
+  /**
+   * The pins of pages whose rows have since changed, so that no reader can ask for them. Without
+   * these, each relation has only a pin for each recent rewrite, so the data sets' budget bounds
+   * them.
+   */
+  static List<TablePin> outdatedPins(Catalogue state) {
+    List<TablePin> pins =
+        state.all(TablePin.class).stream().filter(pin -> pin.name().startsWith(PAGES)).toList();
+    if (pins.isEmpty()) {
+      return pins;
+    }
+    Set<String> current = new TreeSet<>();
+    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
+      dataset.relations().forEach(stored -> current.add(pagesOf(dataset.name(), stored)));
+    }
+    return pins.stream()
+        .filter(pin -> !current.contains(pin.name().substring(0, pin.name().lastIndexOf('/') + 1)))
+        .toList();
+  }
+
+  private static String pagesOf(String dataset, DatasetEntry.StoredRelation stored) {
+    return PAGES + dataset + "/" + stored.name() + "@" + stored.version() + "/";
   }
 
   private QueryResult.Relation rowsIn(
@@ -150,7 +172,7 @@ public final class RelationReads {
         state
             .find(TablePin.class, name)
             .map(pin -> pin.untilMillis() - now < PAGE_MILLIS / 2)
-            .orElse(state.count(TablePin.class) < MOST_PINS);
+            .orElse(true);
     if (isDue) {
       pin(name, tables, PAGE_MILLIS);
     }

@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Rewrite;
+import org.accrete.control.state.TablePin;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
@@ -75,6 +77,40 @@ class RewritingTest {
     assertNotEquals(before, locate(Optional.empty()));
     append();
     assertNotEquals(before.digest(), locate(numbering).digest());
+  }
+
+  @Test
+  void aReaderOfPagesIsProtectedHoweverManyPinsOthersHold() {
+    Consumer<LeaderRequest> send = request -> cluster.deliver(request, Optional.empty());
+    for (int tag = 0; tag < 3_072; tag++) {
+      send.accept(new LeaderRequest.AddTag(ADA, "t" + tag, "sky", "v" + tag));
+      send.accept(new LeaderRequest.LocateRelation("sky@v" + tag, "edge", Optional.empty()));
+    }
+    cluster.pass(100);
+    for (int backup = 0; backup < 1_024; backup++) {
+      send.accept(new LeaderRequest.BeginBackup(ADA, "b" + backup, "sky"));
+    }
+    cluster.pass(100);
+    assertEquals(4_096, cluster.state().count(TablePin.class));
+
+    QueryResult.Relation before = locate(Optional.empty());
+    cluster.pass(2_000);
+    finishMerge();
+    assertEquals(before, locate(Optional.of(Digest.format(before.digest()))));
+  }
+
+  @Test
+  void thePinOfPagesGoesOnceTheirRowsHaveChanged() {
+    for (int version = 0; version < 5; version++) {
+      locate(Optional.empty());
+      append();
+    }
+    cluster.pass(1_000);
+    assertEquals(
+        0,
+        cluster.state().all(TablePin.class).stream()
+            .filter(pin -> pin.name().startsWith("pages/"))
+            .count());
   }
 
   @Test

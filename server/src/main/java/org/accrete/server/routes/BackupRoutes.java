@@ -243,10 +243,21 @@ final class BackupRoutes {
     try (BackupFolder folder = BackupFolder.open(allowed, target, request.caller().analyst())) {
       return action.apply(folder);
     } catch (IOException e) {
-      throw cannotWrite(target, e);
+      throw givingUp(request, target, cannotWrite(target, e));
     } catch (UncheckedIOException e) {
-      throw cannotWrite(target, Objects.requireNonNull(e.getCause()));
+      throw givingUp(request, target, cannotWrite(target, Objects.requireNonNull(e.getCause())));
+    } catch (RuntimeException e) {
+      throw givingUp(request, target, e);
     }
+  }
+
+  /** A client goes on only after a refusal that is worth repeating, so any other frees the pin. */
+  private RuntimeException givingUp(
+      RouteRequest request, BackupApi.Target target, RuntimeException failure) {
+    if (!(failure instanceof Refusal refusal && refusal.kind().isWorthRepeating())) {
+      var _ = service.endBackup(request.caller(), target.requestId());
+    }
+    return failure;
   }
 
   /** The path in a file system's complaint is that of a handle, which would mean nothing. */

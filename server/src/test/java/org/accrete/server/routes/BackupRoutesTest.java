@@ -1,13 +1,30 @@
 package org.accrete.server.routes;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.accrete.client.api.BackupApi;
+import org.accrete.client.api.Json;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
+import org.accrete.core.wire.Codec;
+import org.accrete.server.http.RequestHeap;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +32,38 @@ class BackupRoutesTest {
   private static final int COLUMNS = 4096;
   private static final int GROUP_ROWS = 256;
   private static final int ROWS = 1 << 16;
+
+  /** This node has no folder for backups, and no client goes on after such a refusal. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tasks", "commit"})
+  void aFinalRefusalFreesWhatTheBackupHeld(String step, @TempDir Path folder) throws IOException {
+    List<Object> ended = new ArrayList<>();
+    ClusterService leader =
+        LoneRoutes.leader((_, method, arguments) -> {
+          assertEquals("endBackup", method.getName());
+          return CompletableFuture.completedFuture(ended.add(arguments[1]));
+        });
+    HeapBudget heap = new HeapBudget(1 << 30);
+    RouteTable routes = new RouteTable();
+    new BackupRoutes(leader, null, LoneRoutes.node(folder, heap)).addTo(routes);
+    var target = new BackupApi.Target("attempt", folder.resolve("backup").toString());
+    var task = new BackupRoutes.FileTask(RelationSchema.ofNumbers("r", "x"), "r", 0, List.of());
+    String encoded =
+        Base64.getEncoder().encodeToString(Codec.encode(BackupRoutes.FileTask.class, task));
+    byte[] body =
+        Json.encode(
+            step.equals("tasks")
+                ? new BackupApi.Task(target, encoded)
+                : new BackupApi.Commit(target, "sky", List.of(), List.of()));
+
+    try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
+      Origin origin = Origin.of(Caller.OPERATOR, 0);
+      assertThrows(
+          Refusal.class,
+          () -> routes.answer(origin, "POST", "/api/v1/backups/" + step, body, room));
+    }
+    assertEquals(List.of("attempt"), ended);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {16, 1024})
