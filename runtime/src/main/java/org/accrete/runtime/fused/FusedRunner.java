@@ -32,7 +32,6 @@ final class FusedRunner implements Agent {
   private final Mailbox mailbox = new Mailbox();
   private final LruMap<Long, PreparedPlan> plans;
   private final List<Running> running = new ArrayList<>();
-  private volatile boolean runsOneQuery;
 
   FusedRunner(FusedContext context) {
     this.context = context;
@@ -47,24 +46,9 @@ final class FusedRunner implements Agent {
     mailbox.execute(() -> begin(from, run));
   }
 
-  /**
-   * Safe for any thread. If only one query is running, the caller takes its next step, which is
-   * quicker than waking this thread. Several gain more from having their reads share frames.
-   */
+  /** Safe for any thread. */
   void offer(NodeId from, FusedMessage.Replies replies) {
-    Runnable delivery = () -> replies.replies().forEach(reply -> client.receive(from, reply));
-    if (!runsOneQuery || from.equals(context.self())) {
-      mailbox.execute(delivery);
-    } else if (stepAfter(delivery)) {
-      mailbox.execute(() -> {});
-    }
-  }
-
-  /** Returns whether there is more to do. */
-  private synchronized boolean stepAfter(Runnable delivery) {
-    delivery.run();
-    stepAttempts();
-    return running.stream().anyMatch(each -> each.attempt.isRunnable());
+    mailbox.execute(() -> replies.replies().forEach(reply -> client.receive(from, reply)));
   }
 
   /** Runs a short task, sooner than the threads that large queries keep busy would. */
@@ -73,7 +57,7 @@ final class FusedRunner implements Agent {
   }
 
   @Override
-  public synchronized int step() {
+  public int step() {
     return mailbox.run(MESSAGES_PER_STEP) + stepAttempts();
   }
 
@@ -92,7 +76,6 @@ final class FusedRunner implements Agent {
             });
       }
     }
-    runsOneQuery = running.size() == 1;
     client.flush();
     reader.closeOldFiles();
     return work;
@@ -120,7 +103,7 @@ final class FusedRunner implements Agent {
   }
 
   @Override
-  public synchronized long maxSleepNanos() {
+  public long maxSleepNanos() {
     return running.isEmpty() ? reader.maxSleepNanos() : AWAITING_SLEEP_NANOS;
   }
 }

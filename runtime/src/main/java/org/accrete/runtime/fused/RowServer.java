@@ -4,25 +4,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Mailbox;
 import org.accrete.core.env.NodeId;
 
 /**
- * Answers other nodes' reads. A recursion waits for it once for each round trip, and waking a
- * thread takes longer than a read, so it works on the thread that brings the frame. Its own thread
- * only takes the reads whose files storage has yet to open, and closes files.
+ * Answers other nodes' reads, on a thread of its own. The thread that brings the frames also brings
+ * the leader every query's outcome, so it must never wait for a disk.
  */
 final class RowServer implements Agent {
   private static final int READS_PER_STEP = 64;
 
-  /** Further reads that would have to wait are dropped, and their senders ask another holder. */
+  /** Further reads are dropped, and their senders ask another holder. */
   private static final int MOST_WAITING = 1_024;
 
   private final FusedContext context;
   private final StoredRowReader reader;
   private final Mailbox mailbox = new Mailbox();
-  private int waiting;
+  private final Semaphore places = new Semaphore(MOST_WAITING);
 
   RowServer(FusedContext context) {
     this.context = context;
@@ -31,46 +31,37 @@ final class RowServer implements Agent {
   }
 
   @Override
-  public synchronized int step() {
+  public int step() {
     reader.closeOldFiles();
     return mailbox.run(READS_PER_STEP);
   }
 
   /** Safe for any thread. */
   void serve(NodeId from, List<FusedMessage.Read> reads) {
-    reply(from, answer(from, reads));
+    List<FusedMessage.Read> taken = reads.stream().filter(_ -> places.tryAcquire()).toList();
+    if (!taken.isEmpty()) {
+      mailbox.execute(() -> reply(from, answer(from, taken)));
+    }
   }
 
-  /** Gives the replies that need not wait. */
-  private synchronized List<FusedMessage.Reply> answer(NodeId from, List<FusedMessage.Read> reads) {
-    if (!reader.hasOpenFiles()) {
-      // So that its thread sets itself a time to close them.
-      mailbox.execute(() -> {});
-    }
+  /** Gives the replies that need not wait for storage to open a file. */
+  private List<FusedMessage.Reply> answer(NodeId from, List<FusedMessage.Read> reads) {
     List<FusedMessage.Reply> replies = new ArrayList<>();
     for (FusedMessage.Read read : reads) {
       var located = reader.locate(read);
       if (located.stream().allMatch(Future::isDone)) {
         replies.add(reader.answer(read, located));
         continue;
-      } else if (waiting == MOST_WAITING) {
-        continue;
       }
-      waiting++;
       var _ =
           CompletableFuture.allOf(located.toArray(CompletableFuture<?>[]::new))
-              .thenRunAsync(
-                  () -> {
-                    waiting--;
-                    reply(from, List.of(reader.answer(read, located)));
-                  },
-                  mailbox);
+              .thenRunAsync(() -> reply(from, List.of(reader.answer(read, located))), mailbox);
     }
     return replies;
   }
 
   private void reply(NodeId to, List<FusedMessage.Reply> replies) {
-
+    places.release(replies.size());
     if (!replies.isEmpty()) {
       context.send(to, new FusedMessage.Replies(replies));
     }
@@ -82,7 +73,7 @@ final class RowServer implements Agent {
   }
 
   @Override
-  public synchronized long maxSleepNanos() {
+  public long maxSleepNanos() {
     return reader.maxSleepNanos();
   }
 }

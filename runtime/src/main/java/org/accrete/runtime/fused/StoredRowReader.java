@@ -62,10 +62,6 @@ final class StoredRowReader {
     openedAtNanos = open.isEmpty() ? now : openedAtNanos;
   }
 
-  boolean hasOpenFiles() {
-    return !open.isEmpty();
-  }
-
   /** How long its thread may sleep before it must {@link #closeOldFiles}. */
   long maxSleepNanos() {
     return open.isEmpty() ? Duration.ofMinutes(1).toNanos() : KEEP_OPEN_NANOS;

@@ -10,7 +10,7 @@ enum TrafficClass {
   FACTS(8000),
   COPIES(8000),
 
-  /** Its event loop also reads the rows that are asked for, and so may wait for a disk. */
+  /** Kept apart from facts, since a small query pays any wait once for each of its round trips. */
   SMALL_QUERIES(4000);
 
   private static final long URGENT_IDLE_NANOS = 2_000_000_000;
@@ -36,7 +36,7 @@ enum TrafficClass {
 
   /** Whether taking one of its frames may mean waiting for a disk. */
   boolean mayWait() {
-    return this == FACTS || this == SMALL_QUERIES;
+    return this == FACTS;
   }
 
   static TrafficClass of(Traffic traffic) {
