@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.ClusteringPlanner;
