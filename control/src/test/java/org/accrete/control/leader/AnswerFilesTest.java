@@ -28,19 +28,23 @@ class AnswerFilesTest extends QueryScenario {
   @Test
   void anAnalystIsRefusedBeforeTheFilesOfAnswersTakeAQuarterOfTheHeap() {
     List<Long> answers = new ArrayList<>();
-    LeaderReply reply;
-    while ((reply = cluster.ask(new LeaderRequest.Submit(ADA, request(REACH)), LeaderReply.class))
-        instanceof LeaderReply.Queries accepted) {
+    LeaderReply reply = offer();
+    while (reply instanceof LeaderReply.Queries accepted) {
       answers.add(accepted.statuses().getFirst().id());
       finishWithManyFiles(answers.getLast());
       long filesOnEachNode = answers.size() * (long) FILES_PER_ANSWER * 3 / 4;
       assertTrue(filesOnEachNode * HEAP_PER_FILE < (256 << 20) / 4, filesOnEachNode + " files");
+      reply = offer();
     }
 
     assertTrue(reply.toString().contains("files on each node"), reply::toString);
     assertEquals(QueryState.COMPLETE, finish(submit(BOB, request(REACH))).state());
     cluster.ask(new LeaderRequest.Forget(ADA, answers.getFirst()), LeaderReply.Done.class);
     assertEquals(QueryState.COMPLETE, finish(submit(ADA, request(REACH))).state());
+  }
+
+  private LeaderReply offer() {
+    return cluster.ask(new LeaderRequest.Submit(ADA, request(REACH)), LeaderReply.class);
   }
 
   private void finishWithManyFiles(long query) {
