@@ -36,6 +36,7 @@ class BackupRoutesTest {
   /** This node has no folder for backups, and no client goes on after such a refusal. */
   @ParameterizedTest
   @ValueSource(strings = {"tasks", "commit"})
+  @SuppressWarnings("NullAway") // No row is read.
   void aFinalRefusalFreesWhatTheBackupHeld(String step, @TempDir Path folder) throws IOException {
     List<Object> ended = new ArrayList<>();
     ClusterService leader =
