@@ -62,7 +62,9 @@ public final class TextReports {
   }
 
   private static boolean hasEveryCopy(ClusterStatus cluster) {
-    return cluster.underReplicated() == 0 && cluster.copiesPossible() == cluster.copies();
+    return cluster.lost().isEmpty()
+        && cluster.underReplicated() == 0
+        && cluster.copiesPossible() == cluster.copies();
   }
 
   private static String copies(ClusterStatus cluster) {

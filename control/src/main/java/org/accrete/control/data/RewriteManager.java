@@ -297,7 +297,11 @@ public final class RewriteManager {
 
   /** Reports count only from the moment at which the cold replicas were told to keep the table. */
   private boolean hasEveryCopy(long table) {
-    return state.isIrreplaceable(table) && replicaTracker.underReplicated() == 0;
+    // A lost part does not count as under-replicated.
+    return state.isIrreplaceable(table)
+        && replicaTracker.underReplicated() == 0
+        && replicaTracker.isSafe(table)
+        && !replicaTracker.unavailable().contains(table);
   }
 
   private void replace(

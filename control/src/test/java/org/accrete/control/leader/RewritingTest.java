@@ -138,6 +138,20 @@ class RewritingTest {
     assertEquals(List.of(finishMerge()), cluster.segmentsOf("sky"));
   }
 
+  @Test
+  void aMergeThatHasLostAPartReplacesNothing() {
+    List<Long> segments = cluster.segmentsOf("sky");
+    cluster.pass(2_000);
+    long table = cluster.state().all(Rewrite.class).getFirst().id();
+    cluster.lacking.add(table);
+    report(table);
+    cluster.lacking.clear();
+    cluster.unavailable.add(table);
+    cluster.pass(1_000);
+    assertEquals(segments, cluster.segmentsOf("sky"));
+    assertEquals(0, cluster.state().count(Rewrite.class));
+  }
+
   private void append() {
     long load = cluster.beginLoad("sky", true);
     cluster.putBlock(load, 0, 10);
