@@ -19,4 +19,8 @@ A tester of the fix found that Python refused the advised `stellar_scale` and `v
 without haloes, unless the simulation's own `catalogue` shows that it had none. Other data loses the rows of zeros before its first haloes (`aSnapshotThatTheTreesLeaveOutIsNotTakenToBeEmpty`).
 We first read `catalogue` by its name, and a tester found that a user's own table of that name was then refused. It now comes through the simulation's record.
 
+**Two relatives.** A tester of abf34d95 found both. `ex-situ` knew the first loaded snapshot only from a simulation's record, so in plain files an accreted star was still "in situ". It now also goes by the trees and the particles,
+and such data needs the advised fact if its numbers do not start at 0. `merger-rates` took an early empty snapshot for the one before the trees' first, and reported no mergers there. An empty snapshot now counts only if it comes directly before.
+The tests are `aStarInTheFirstSnapshotOfPlainFilesHasNoKnownBirthplace` and `noMergersAreCountedAcrossASnapshotThatTheTreesLeaveOut`.
+
 **Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`. In `test_simulation.py`, `test_a_snapshot_that_only_the_trees_have_fails` uses a real record.

@@ -155,6 +155,35 @@ final class LibraryByReferenceTest extends LibraryAnswers {
         answer(text, RelationRows.parse(program, trees + " scale(0, 0.125) scale(2, 0.5)")));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', true",
+    "loaded_snapshot(2)., true",
+    "loaded_snapshot(1)., false",
+    "loaded_snapshot(0). loaded_snapshot(2)., false",
+    "'member(8, 1, 9).', false"
+  })
+  void aStarInTheFirstSnapshotOfPlainFilesHasNoKnownBirthplace(String facts, boolean fails) {
+    Program program = Compiler.compile("p.dl", ".include \"ex-situ\" " + facts);
+    RelationRows rows =
+        RelationRows.parse(program, "galaxy(2) halo(2, -1, 2, 1, 2) star(7, 2, 1) member(7, 2, 2)");
+    assertEquals(fails, outcome(program, rows) instanceof Outcome.EvaluationFails);
+  }
+
+  /** Snapshot 0 is empty, and the trees leave out snapshot 1 unless it is empty too. */
+  @ParameterizedTest
+  @CsvSource({"'recorded_catalogue(9, 1, 1, 1, 9).', 0", "'', 1"})
+  void noMergersAreCountedAcrossASnapshotThatTheTreesLeaveOut(String leftOut, int rows)
+      throws IOException {
+    String text = ".include \"merger-rates\" recorded_catalogue(1, 2, 1, 8, 1). " + leftOut;
+    String given = "halo(1, -1, 2, 8, 1) scale(0, 0.25) scale(1, 0.5) scale(2, 1)";
+    assertEquals(
+        rows,
+        answer(text, RelationRows.parse(Compiler.compile("p.dl", text), given))
+            .of("merger_rate")
+            .size());
+  }
+
   /** Alone, or beside a program that has other inputs and adds to what is checked. */
   @Test
   void choosingAnOutputKeepsItsProgramsChecks() throws IOException {
