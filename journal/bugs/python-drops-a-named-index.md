@@ -6,7 +6,8 @@
 
 **Cause.** The client read only the frame's columns.
 
-**Fix.** The named levels of the index come first among the columns, as `to_csv` writes them. A declaration that has enough columns without a level takes it only by name, so such calls give the same rows as before.
+**Fix.** The named levels of the index come first among the columns, as `to_csv` writes them. At first a declaration that had enough columns without a level took it only by name, to keep such calls as they were.
+A tester of abf34d95 showed that this still loaded `(src; dst, shared)` as `(dst, shared)`. A frame that is matched by position is now refused if the index makes it too wide.
 A series is still only its values, since `frame["host"]` means that one column.
 
 **Test.** `test_a_named_index_is_a_column`.

@@ -24,7 +24,7 @@ class Table:
     """One relation's rows. `declared` has the columns that a program gives it, if one does."""
 
     def __init__(self, name, data, declared=None):
-        names, arrays = _split(name, _with_index(data, declared), declared and len(declared))
+        names, arrays = _split(name, _with_index(data), declared and len(declared))
         if declared is None or len(declared) < len(arrays):
             arrays = _apply_masks(names or [], arrays)
         if declared is None:
@@ -58,14 +58,11 @@ class Table:
         return blocks.encode(self._types, [column[rows] for column in self._columns])
 
 
-def _with_index(data: Any, declared: "Sequence[Mapping[str, str]] | None") -> Any:
-    """A frame's named index holds columns, unless a declaration is filled without them."""
+def _with_index(data: Any) -> Any:
+    """A frame's named index holds its first columns."""
     if not (hasattr(data, "columns") and hasattr(data, "reset_index")):
         return data
     levels = [each for each in data.index.names if each is not None and each not in data.columns]
-    if declared is not None and len(declared) <= len(data.columns):
-        wanted = {_plain(column["name"]) for column in declared}
-        levels = [each for each in levels if _plain(str(each)) in wanted]
     return data.reset_index(levels) if levels else data
 
 

@@ -377,7 +377,9 @@ def test_a_named_index_is_a_column(cluster):
     assert set(cluster.query("?- given(halo: a, host: b).", "indexed")["answer"].tolist()) == both
     for columns, rows in {
         "halo: number": {(1,), (2,), (3,)},
-        "a: number": {(7,), (8,)},
+        "host: number": {(7,), (8,)},
         "a: number, b: number": both,
     }.items():
         assert set(cluster.query(copying(columns), facts={"given": frame})["copy"].tolist()) == rows
+    with pytest.raises(accrete.InputError, match="was given the columns halo, host"):
+        cluster.query(copying("a: number"), facts={"given": frame})
