@@ -70,6 +70,16 @@ public final class DiskMonitor {
     }
   }
 
+  /** For a file that is in a new one's way. Safe for any thread. */
+  void delete(String name) throws IOException {
+    try {
+      disk.delete(name);
+    } catch (IOException e) {
+      note(String.valueOf(e.getMessage()), true);
+      throw e;
+    }
+  }
+
   private IOException noted(IOException failure, String name) {
     try {
       var _ = disk.size(name);

@@ -253,8 +253,8 @@ public final class PartFiles {
   }
 
   void deleteDraft(Part part) throws IOException {
-    disk.delete(draft(part));
-    disk.delete(parityOf(draft(part)));
+    monitor.delete(draft(part));
+    monitor.delete(parityOf(draft(part)));
   }
 
   void sync(Part part) throws IOException {

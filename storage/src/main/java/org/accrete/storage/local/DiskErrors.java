@@ -20,7 +20,7 @@ record DiskErrors(Path root, Consumer<IOException> onLoss) {
   static final String PROBE = "probe";
 
   private static final List<String> BROKEN =
-      List.of(Libc.describe(Libc.EIO), Libc.describe(Libc.EROFS));
+      Libc.DEVICE_ERRORS.stream().map(Libc::describe).toList();
 
   interface Call<T> {
     T run() throws IOException;

@@ -13,6 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.List;
 import org.accrete.core.memory.Pager;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,11 @@ final class Libc {
   /** Elsewhere the flags are BSD's, and there are no huge pages or holes. */
   private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
 
-  static final int EIO = 5;
-  static final int EROFS = 30;
+  /**
+   * The errors of a device that is broken or gone, or of a corrupt file system: EIO, ENXIO, ENODEV,
+   * EROFS, EBADMSG, ENOTCONN, ESTALE, EUCLEAN, EREMOTEIO and ENOMEDIUM, as Linux numbers them.
+   */
+  static final List<Integer> DEVICE_ERRORS = List.of(5, 6, 19, 30, 74, 107, 116, 117, 121, 123);
 
   private static final int READ_WRITE = 0x3;
   private static final int SHARED = 0x1;

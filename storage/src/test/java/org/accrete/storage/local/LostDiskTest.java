@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which failed writes mean that the disk is lost, for an ordinary user who reads German. */
 class LostDiskTest {
@@ -44,6 +47,16 @@ class LostDiskTest {
     List<IOException> losses = new ArrayList<>();
     FileDisk disk = new FileDisk(folder, FileDisk.NO_LIMIT, losses::add);
     assertEquals(List.of(assertThrows(IOException.class, () -> disk.list("parity"))), losses);
+  }
+
+  /** EBADMSG, ESTALE and EUCLEAN, as ext4, NFS and XFS give them. */
+  @ParameterizedTest
+  @ValueSource(ints = {74, 116, 117})
+  void soIsOneWhoseFileSystemIsCorrupt(int errno) {
+    List<IOException> losses = new ArrayList<>();
+    IOException failure = new FileSystemException(FILE, null, Libc.describe(errno));
+    var _ = new DiskErrors(folder, losses::add).noted(failure, FILE);
+    assertEquals(List.of(failure), losses);
   }
 
   @Test
