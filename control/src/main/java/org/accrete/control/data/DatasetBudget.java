@@ -180,6 +180,10 @@ public final class DatasetBudget {
             .mapToLong(
                 node -> replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED).capacityBytes())
             .sum();
+    // Every copy is charged, so those that too few hosts are left for count as room.
+    int copies = state.view().irreplaceableCopies();
+    long hosts = Math.max(1, state.view().hosts(state.view().liveIds().stream()));
+    diskBytes = hosts < copies ? diskBytes / hosts * copies : diskBytes;
     List.of(datasetFiles, answerFiles).forEach(Ledger::clear);
     Set<Long> counted = new HashSet<>();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {

@@ -96,6 +96,19 @@ class DiskSharingTest extends QueryScenario {
   }
 
   @Test
+  void aCopyThatNoLiveHostCanHoldTakesNothingOfAShare() {
+    cluster.disk = new DiskUsage(0, 9 * GIBIBYTE / 2, Optional.empty());
+    cluster.partBytes = GIBIBYTE;
+    cluster.pass(2000);
+    IntStream.range(0, 2).forEach(i -> cluster.load("large" + i, 1));
+    cluster.kill(2);
+    cluster.kill(3);
+    cluster.pass(20_000);
+    LoadRequest load = new LoadRequest("more", "more", List.of(LeaderFixture.EDGE), false);
+    cluster.ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.Begun.class);
+  }
+
+  @Test
   void soDoTheirAnswers() {
     cluster.disk = new DiskUsage(0, 3 * GIBIBYTE, Optional.empty());
     cluster.partBytes = GIBIBYTE;
