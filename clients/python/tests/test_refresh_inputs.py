@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import time
+
 import numpy
 import pytest
 
@@ -314,4 +316,7 @@ def test_the_answer_of_a_refresh_is_sorted(cluster: accrete.Cluster, box: str, c
     cluster.query(COPY.replace(".output p", '.output p(order="x")'), box, save_as=box)
     grow(cluster, box, e=-1)
     (query,) = assert_refreshes(cluster, box, "p")["queries"]
-    assert cluster.attach(query["id"]).wait()["p"]["x"].tolist() == list(range(-1, count))
+    # The leader sweeps unused tables away four times a second.
+    for pause in (0, 1):
+        time.sleep(pause)
+        assert cluster.attach(query["id"]).wait()["p"]["x"].tolist() == list(range(-1, count))

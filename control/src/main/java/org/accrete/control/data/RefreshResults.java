@@ -200,13 +200,20 @@ public final class RefreshResults {
             .with(work.next(snapshot, List.copyOf(results)))
             .withRefreshed(names)
             .withSkipped(staysStale ? names : List.of(), List.of()));
+    String pin = refresh.dataset() + "/" + outputs.getFirst().name();
+    long untilMillis = workingState.millis() + FETCH_MILLIS;
     workingState.put(
         new TablePin(
-            "refreshed/" + refresh.dataset() + "/" + outputs.getFirst().name(),
+            "refreshed/" + pin,
             answers.values().stream()
                 .flatMap(each -> Lists.concat(each.segments(), each.removed()).stream())
                 .toList(),
-            workingState.millis() + FETCH_MILLIS));
+            untilMillis));
+    if (!sorted.isEmpty()) {
+      // These tables belong to no stored relation.
+      List<Long> tables = sorted.values().stream().map(Table::id).toList();
+      workingState.put(new TablePin("sorted/" + pin, tables, untilMillis).unconditional());
+    }
     return answers;
   }
 
