@@ -6,9 +6,9 @@
 
 **Cause.** The command puts the default in place of a last column that no rule reads, so that `components` takes fractional weights. `why` knows only the rows that the query was given.
 
-**Fix.** `UnkeptColumns` recognises such an input: it came with the query, no rule reads its last column, and that column holds only the program's default. The value is then shown as `_`, and a question about such a row is refused with the reason.
-Keeping the file's values would not do, since the column cannot hold a fraction.
+**Fix.** `query` now keeps the file's values if they fit the column. If they do not, `UnkeptColumns` recognises the input: it came with the query, no rule reads its last column, and that column holds only the program's default.
+The value is then shown as `_`, and a question about such a row is refused with the reason. We first did only the latter, and a tester of abf34d95 pointed out that the query's provenance has the same rows.
 
-**Cost.** Facts whose weights really are all 1 are treated alike. A `default` that only `--read` gives no longer lets an unread column hold values of another type.
+**Cost.** A file with fractions is read twice, and its rows in the provenance still have the default. Facts whose weights really are all 1 are treated alike. A `default` that only `--read` gives no longer lets an unread column hold values of another type.
 
 **Test.** `test_a_weight_that_the_query_did_not_keep_is_not_cited`.

@@ -177,5 +177,7 @@ def test_a_weight_that_the_query_did_not_keep_is_not_cited(cluster, folder, tmp_
     far = """.decl edge(a: number, b: number, w: number) .input edge(default=1)
     .decl far(a: number) .output far far(x) :- edge(x, y, _), y > 2."""
     assert "edge(1, 2, _)" in run("why", submitted("-e", far, "-F", tmp_path), "far(1)").stdout
-    query = submitted("components", "--fact", "edge(1, 2, 5)")
+    (tmp_path / "edge.facts").write_text("1\t2\t5\n")
+    query = submitted("components", "-F", tmp_path)
     assert "edge(1, 2, 5)  (input)" in run("why", query, "component(2, 1)").stdout
+    assert run("why", query, "edge(1, 2, 5)").returncode == 0

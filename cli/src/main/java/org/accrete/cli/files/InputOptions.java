@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.compiler.program.ColumnUse;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
@@ -75,6 +77,19 @@ public final class InputOptions {
   /** The same for one query, which may do without a last column that it never reads. */
   public List<RowSource> open(ProgramFile file) {
     return open(file, relation -> ColumnUse.isRead(file.program(), relation, relation.arity() - 1));
+  }
+
+  /**
+   * Reads the rows of a query that keeps them, for {@code why} and its provenance. So it does
+   * without an unread last column only if the files' values do not fit it.
+   */
+  public <T> T readToKeep(ProgramFile file, Function<List<RowSource>, T> reading) {
+    try {
+      return reading.apply(openToStore(file));
+    } catch (InputError _) {
+      // Any other fault in the files is found again.
+      return reading.apply(open(file));
+    }
   }
 
   private List<RowSource> open(ProgramFile file, Predicate<Relation> needsLastColumn) {

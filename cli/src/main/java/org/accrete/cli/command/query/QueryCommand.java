@@ -60,12 +60,9 @@ public final class QueryCommand extends Subcommand {
       throw CommandFailure.badInput("--replace goes with --save-as NAME.");
     }
     ProgramFile file = program.read(name, datasets, this::connect);
+    QueryOptions.Save save = saveAs == null ? null : new QueryOptions.Save(saveAs, replace);
     QuerySubmission submission =
-        options.submission(
-            file,
-            program.facts(),
-            input.open(file),
-            saveAs == null ? null : new QueryOptions.Save(saveAs, replace));
+        input.readToKeep(file, rows -> options.submission(file, program.facts(), rows, save));
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);
