@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Tables that numpy, pandas and pyarrow write read back exactly, unless they are ambiguous. */
 class RandomTablesTest {
-  private static final int SEEDS = Integer.getInteger("accrete.tables", 1000);
+  private static final int SEEDS = Integer.getInteger("accrete.tables", 1400);
   private static final String MISSING = "\0";
   private static final List<Table> TABLES = new ArrayList<>();
 

@@ -23,6 +23,7 @@ NAMES = ["id", "mass", "z", "Z", "t", "F", "g", "name", "host_id", "PID"]
 WORDS = ["M31", "disc", "g", "name", "ωCen", "224", "True", "NA"]
 AWKWARD = ["", "NGC 224", "a,b", "a;b", "a\tb", 'say "x"', '"x"', "two\nlines", "#f00", " x "]
 TYPES = {"int64": "number", "uint64": "unsigned", "double": "float", "bool": "number"}
+FIRST_FRAME_IN_PARQUET = 1000
 
 
 def value(dice: random.Random, kind: str, words: list[str]) -> object:
@@ -92,9 +93,30 @@ def with_arrow(dice: random.Random, table: pa.Table, path: Path) -> list[str]:
     return ["format=parquet"]
 
 
+def with_pandas_as_parquet(dice: random.Random, table: pa.Table, path: Path) -> list[str]:
+    """With pandas' own nullable types, since its default ones round integers beside a null."""
+    nullable = {
+        pa.int64(): pd.Int64Dtype(),
+        pa.uint64(): pd.UInt64Dtype(),
+        pa.bool_(): pd.BooleanDtype(),
+    }
+    frame = table.to_pandas(types_mapper=nullable.get, strings_to_categorical=dice.random() < 0.5)
+    if table.num_columns > 1 and dice.random() < 0.3:
+        frame = frame.set_index(dice.choice(table.column_names))
+    frame.to_parquet(
+        path,
+        compression=dice.choice([None, "snappy", "gzip", "zstd", "lz4"]),
+        row_group_size=dice.randint(1, 6),
+        data_page_version=dice.choice(["1.0", "2.0"]),
+    )
+    return ["format=parquet"]
+
+
 def write_case(folder: Path, seed: int) -> None:
     dice = random.Random(seed)
     writer = dice.choice([with_numpy, with_pandas, with_pandas, with_arrow_as_text, with_arrow])
+    if seed >= FIRST_FRAME_IN_PARQUET and seed % 2 == 0:
+        writer = with_pandas_as_parquet
     # numpy quotes nothing.
     words = WORDS if writer is with_numpy or dice.random() < 0.5 else WORDS + AWKWARD
     table = random_table(dice, words, dice.choice([0, 0.3]))
