@@ -98,7 +98,7 @@ class Selection:
     def _field(self, name: str) -> Field:
         field = find_field(self._writer, self._catalogue, self.columns, name)
         if field.doubtful in field.key:
-            ids = ["_" if term == field.doubtful else term for term in field.key]
+            ids: list[Term | str] = ["_" if term == field.doubtful else term for term in field.key]
             blanks = "_" * len(field.values)
             self._writer.add(
                 f'.error "{_whose(field)} has {field.name} only at another snapshot, so the two'
