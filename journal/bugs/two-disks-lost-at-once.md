@@ -1,22 +1,25 @@
-# Two disks that are lost at once cost the whole stage
+# Two disks that were lost at once cost the whole stage
 
-**How it showed.** A partition's owner and its backup come back empty when the stage is 110 s old. The query ends 123 s late.
+**Who found it.** The drill `BOTH_EMPTIED_LATE`.
 
-**Cause.** A partition's state is in its owner's memory and on one backup's disk. Both are gone. Its facts follow from firings of every generation
-since the stage began, and no message is logged. So each of those firings must be repeated, which takes about the stage's age. With two copies, no recovery can do better.
+**How it showed.** A partition's owner and its backup came back empty when the stage was 110 s old. The query ended 123 s late. Promise 4 speaks of one worker's crash, so this lies beyond it.
 
-**Fix.** None is possible with two copies. The promises cover the loss of one machine: promise 3 says so, promise 4 speaks of a worker's crash, and P59 says what happens beyond that.
+**Cause.** A partition's state was in its owner's memory and on one backup's disk. Its facts follow from firings of every generation since the stage began, and no message is logged.
+So each of those firings had to be repeated, which takes about the stage's age. With two copies, no recovery can do better.
 
-Input now has [a third copy](../decisions/three-copies.md), so the query goes on and ends exactly. Checkpoints still have two, since a third would slow every long stage.
+**Fix.** A stage of more than one pass also streams its checkpoints to a cold replica, once a partition has gone 35 s without an epoch (`ColdCheckpoints`). The search for checkpoints tries that node too.
 
-We tried sending every checkpoint to the cold replica too. `BOTH_EMPTIED_LATE` still failed on both seeds that we ran, and we did not trace why. A likely cause is that neither the choice of a new owner nor the search for checkpoints
-knows of that third copy. The change was not kept.
+**Attempts that failed.** The first sent every checkpoint to the cold replica, and gained nothing, probably because the search did not know of that copy.
+The second reported 21 and 23 s in the drill, but kept the third stream up at any price. In `SLOW_BACKUP` it doubled the traffic on a slow link, and the query missed its deadline. So the stream is now given up when a checkpoint takes five seconds, or is refused.
 
-| after both holders are lost | what is kept |
+**Cost.** Such a stage writes one more full checkpoint, and from then on sends its checkpoints twice. That was not timed on real processes.
+
+**Still open.** The stage still starts again in these cases.
+
+| case | why it was left |
 | --- | --- |
-| either returns with its disk | [its checkpoint](both-holders-restarted.md), and all tables |
-| both are empty, and the query needs none of their input | the exact answer, at the cost of the stage's age, and of making any lost table again |
-| both are empty, and it does | no wrong or partial answer: the query stalls and names what is missing |
+| It reads a derived table that had been copied. | That table has two copies, and both are gone. A third would slow the seal of every long stage. |
+| It is one pass, such as an index build. | Its checkpoints are all of its rows. |
+| Its checkpoints are slow, or a large partition has moved. | A new stream would make firing wait, and so make one crash dearer. |
 
-**Test.** The drill `BOTH_EMPTIED_LATE_COSTS_ONLY_THE_STAGE` holds the second case to the stage's age and 60 s. `DrillsTest` still expects
-`BOTH_EMPTIED_LATE`, which allows only 60 s, to fail.
+**Test.** `BOTH_EMPTIED_LATE`, and the two tests of a cold replica in `CheckpointSenderTest`. `DrillsTest` expects `BOTH_EMPTIED_LATE_WITH_A_DERIVED_TABLE` to fail.

@@ -131,7 +131,7 @@ final class CheckpointSearch {
 
   private void note(Trials trials, ReplicaSet replicas, int ownerCovers) {
     trials.candidates.addAll(replicas.formerHolders());
-    trials.candidates.addAll(replicas.holders());
+    trials.candidates.addAll(replicas.allHolders());
     state
         .view()
         .findLive(replicas.owner())

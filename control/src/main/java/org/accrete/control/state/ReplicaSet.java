@@ -13,7 +13,8 @@ import org.accrete.core.wire.Tag;
  * @param formerHolders holders that were lost, latest first; they are preferred when they return,
  *     since they may still have the files
  * @param successor the backup that is to become the owner, and keeps a warm standby until then
- * @param cold nodes that keep only its {@link IrreplaceableTable}s, and no checkpoints
+ * @param cold nodes that keep only its {@link IrreplaceableTable}s, and the checkpoints of an old
+ *     recursion
  */
 @Tag(4)
 public record ReplicaSet(

@@ -9,7 +9,8 @@ import org.accrete.core.env.NodeId;
  *
  * @param backups the backup, and any node that is about to become one;
  * @param successor the backup that is about to become the owner
- * @param cold nodes that keep only the tables that cannot be computed again, and no checkpoints
+ * @param cold nodes that keep only the tables that cannot be computed again, and the checkpoints of
+ *     an old recursion
  * @param draining whether any of these nodes is being drained
  */
 public record Replicas(

@@ -244,6 +244,10 @@ public final class OwnedPartition implements AutoCloseable {
     assignment = latest;
     Replicas replicas = latest.orders.placement().get(partition.number());
     sealProgress.log().setBackups(latest.epoch(), replicas.backups());
+    if (!latest.fragmentedPlan.isOnePass()) {
+      checkpointSender.setColdReplicas(
+          latest.epoch(), replicas.cold(), context.scheduler().nanos());
+    }
     checkpointSender.setFurtherBackupsAwaited(replicas.movesSoon());
     checkpointSender.setBackups(
         latest.epoch(),

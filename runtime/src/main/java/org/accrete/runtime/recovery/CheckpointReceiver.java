@@ -120,7 +120,7 @@ public final class CheckpointReceiver implements Agent {
     heap.addQueued(-arrival.bytes());
     Stream stream = arrival.message().stream();
     if (stages.contains(stream.stage())
-        && isBackupOf(current, stream.subject())
+        && takesCheckpointsOf(current, stream.subject())
         && current.placement().get(stream.subject()).owner().equals(arrival.from())) {
       switch (arrival.message()) {
         case Chunk chunk -> post.accept(arrival.from(), take(chunk));
@@ -141,6 +141,9 @@ public final class CheckpointReceiver implements Agent {
     if (!stages.equals(running)) {
       checkpoints.retain(stages);
     }
+    // What this node took as a cold replica may have broken off long ago.
+    ClusterOrders before = applied == null ? current : applied;
+    caughtUp.removeIf(slot -> !isBackupOf(before, slot.partition()));
     incoming.keySet().removeIf(slot -> !stages.contains(slot.stage()));
     Predicate<Slot> isOver =
         slot -> !stages.contains(slot.stage()) || !isBackupOf(current, slot.partition());
@@ -157,12 +160,17 @@ public final class CheckpointReceiver implements Agent {
    */
   private void dropStreams(ClusterOrders current) {
     incoming.forEach((slot, stream) -> {
-      if (isBackupOf(current, stream.stream.subject())) {
+      if (takesCheckpointsOf(current, stream.stream.subject())) {
         stream.refused = true;
         caughtUp.remove(slot);
         checkpoints.streams(slot.stage(), slot.partition()).forEach(checkpoints::delete);
       }
     });
+  }
+
+  private boolean takesCheckpointsOf(ClusterOrders current, int partition) {
+    return isBackupOf(current, partition)
+        || current.placement().get(partition).cold().contains(self);
   }
 
   private boolean isBackupOf(ClusterOrders current, int partition) {

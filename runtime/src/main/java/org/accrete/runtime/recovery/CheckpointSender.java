@@ -1,5 +1,7 @@
 package org.accrete.runtime.recovery;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * A new main backup or a refusal leads from any state back to {@code NO_STREAM}. A further backup
  * only prepares a handover. It needs a new stream too, but waits for {@code CONFIRMED}, so that the
  * main backup is never left with half of a checkpoint for its sake. A new stream costs the whole
- * partition's time to write, so one that is not awaited joins only a stream that begins anyway.
+ * partition's time to write, so one that is not awaited joins only a stream that begins anyway. For
+ * {@link ColdCheckpoints} a stream is begun only while that is known to be cheap.
  */
 public final class CheckpointSender {
   private static final long RETRY_NANOS = 2_000_000_000L;
@@ -45,6 +48,9 @@ public final class CheckpointSender {
 
   /** A checkpoint that cuts a run short comes no sooner after the last. */
   private static final long FLUSH_GAP_NANOS = 4_000_000_000L;
+
+  /** A partition that was quick to save so recently cannot have grown by much. */
+  private static final long STILL_QUICK_NANOS = 90_000_000_000L;
 
   private static final int MAX_STREAM_TO_STATE = 6;
 
@@ -68,6 +74,7 @@ public final class CheckpointSender {
   private final RunCopier copier;
   private final BiConsumer<NodeId, CheckpointMessage> post;
   private final ObsoleteRuns obsoleteRuns = new ObsoleteRuns();
+  private final ColdCheckpoints cold = new ColdCheckpoints();
 
   private State state = State.NO_STREAM;
   private long epoch;
@@ -76,6 +83,7 @@ public final class CheckpointSender {
   private List<NodeId> backups = List.of();
 
   private boolean furtherBackupsAreAwaited = true;
+  private long quickToSaveUntilNanos;
 
   /** The present stream, or in {@code NO_STREAM} the last. */
   private Stream stream;
@@ -109,12 +117,18 @@ public final class CheckpointSender {
       BiConsumer<NodeId, CheckpointMessage> post,
       RunCopier copier) {
     this.copier = copier;
+    quickToSaveUntilNanos = nowNanos;
     this.post = post;
     this.partition = partition;
     this.chunkBytes = chunkBytes;
     window = new ChunkWindow(post);
     gate = new CheckpointGate(nowNanos);
     stream = new Stream(stage, partition.number(), 0);
+  }
+
+  /** To be followed by {@link #setBackups}. */
+  public void setColdReplicas(long currentEpoch, List<NodeId> placed, long nowNanos) {
+    cold.follow(placed, currentEpoch != epoch, nowNanos);
   }
 
   public void setBackups(long currentEpoch, List<NodeId> placed, boolean afterFault) {
@@ -125,8 +139,8 @@ public final class CheckpointSender {
     }
     epoch = currentEpoch;
     backups = placed;
-    window.retainBackups(backups);
-    replacesBackup |= afterFault && window.backups().isEmpty();
+    window.retainBackups(receivers());
+    replacesBackup |= afterFault && Collections.disjoint(window.backups(), backups);
     if (state == State.NO_STREAM
         || backups.isEmpty()
         || !window.backups().contains(backups.getFirst())) {
@@ -146,7 +160,11 @@ public final class CheckpointSender {
       return;
     }
     if (!window.receive(from, message, nowNanos)) {
-      refused(nowNanos);
+      if (backups.contains(from)) {
+        refused(nowNanos);
+      } else {
+        giveUpColdReplica(nowNanos);
+      }
     }
     noteConfirmation();
     if (state == State.CONFIRMED) {
@@ -154,7 +172,19 @@ public final class CheckpointSender {
     }
   }
 
+  private List<NodeId> receivers() {
+    List<NodeId> all = new ArrayList<>(backups);
+    cold.receiver().ifPresent(all::add);
+    return all;
+  }
+
+  private void giveUpColdReplica(long nowNanos) {
+    cold.giveUp(nowNanos);
+    window.retainBackups(receivers());
+  }
+
   private void refused(long nowNanos) {
+    giveUpColdReplica(nowNanos);
     abandonStream();
     postpone(nowNanos, RETRY_NANOS);
     lastRefusedNanos = nowNanos;
@@ -232,7 +262,7 @@ public final class CheckpointSender {
 
   /** Whether the next step would save the whole partition, for a backup that has none of it. */
   public boolean needsFullCheckpoint(long nowNanos) {
-    return (state == State.NO_STREAM || hasNewBackup()) && checkpointIsDue(true, nowNanos);
+    return (state == State.NO_STREAM || hasNewBackup(nowNanos)) && checkpointIsDue(true, nowNanos);
   }
 
   /** Whether a fault has taken its backups, so that another would now lose its progress. */
@@ -256,6 +286,7 @@ public final class CheckpointSender {
 
   /** Sends at most one new chunk, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
+    cold.beginIfDue(nowNanos);
     if (needsFullCheckpoint(nowNanos) || (changesAreDue(nowNanos) && isStreamTooLong())) {
       streamIsForNewBackup = needsFullCheckpoint(nowNanos);
       beginStream();
@@ -267,6 +298,11 @@ public final class CheckpointSender {
   /** As {@link #step}, but begins no new stream. */
   public boolean continueStream(ByteSink out, long nowNanos) {
     window.checkSilence(nowNanos);
+    if (isUnderWay() && nowNanos - checkpointStartNanos > MAX_LAG_NANOS / 2) {
+      // Firing would soon wait for a copy that it can do without.
+      giveUpColdReplica(nowNanos);
+      noteConfirmation();
+    }
     if (changesAreDue(nowNanos)) {
       replacesBackup = false;
       beginCheckpoint(State.WRITING_CHANGES, nowNanos);
@@ -298,10 +334,11 @@ public final class CheckpointSender {
     return state != State.NO_STREAM && state != State.CONFIRMED;
   }
 
-  private boolean hasNewBackup() {
+  private boolean hasNewBackup(long nowNanos) {
     return state == State.CONFIRMED
-        && furtherBackupsAreAwaited
-        && window.backups().size() < backups.size();
+        && ((furtherBackupsAreAwaited && !window.backups().containsAll(backups))
+            || (nowNanos - quickToSaveUntilNanos < 0
+                && !cold.receiver().stream().allMatch(window.backups()::contains)));
   }
 
   private boolean changesAreDue(long nowNanos) {
@@ -325,7 +362,8 @@ public final class CheckpointSender {
     obsoleteRuns.confirm(nowNanos);
     List<Part> runs = obsoleteRuns.take(nowNanos);
     if (!runs.isEmpty()) {
-      backups.forEach(backup -> post.accept(backup, new CheckpointMessage.Obsolete(stream, runs)));
+      receivers()
+          .forEach(backup -> post.accept(backup, new CheckpointMessage.Obsolete(stream, runs)));
     }
   }
 
@@ -340,7 +378,7 @@ public final class CheckpointSender {
     stream = stream.successorIn(epoch);
     streamBytes = 0;
     obsoleteRuns.beginStream();
-    window.reset(backups);
+    window.reset(receivers());
     partition.discardFiredRows();
     partition.checkpointed().forEach(Checkpointed::markAllDirty);
   }
@@ -348,9 +386,12 @@ public final class CheckpointSender {
   /** A full checkpoint may be long out of date when it closes. */
   private Chunk.Effect completeCheckpoint(long nowNanos) {
     long allowedNanos = state == State.WRITING_ALL ? QUICK_FULL_CHECKPOINT_NANOS : MAX_LAG_NANOS;
+    boolean isRecent = nowNanos - checkpointStartNanos <= allowedNanos;
+    if (state == State.WRITING_ALL) {
+      quickToSaveUntilNanos = nowNanos + (isRecent ? STILL_QUICK_NANOS : 0);
+    }
     state = State.AWAITING_CONFIRMATION;
     checkpoint = null;
-    boolean isRecent = nowNanos - checkpointStartNanos <= allowedNanos;
     return isRecent ? Chunk.Effect.CATCHES_UP : Chunk.Effect.COMPLETES_CHECKPOINT;
   }
 
@@ -365,6 +406,6 @@ public final class CheckpointSender {
   private void abandonStream() {
     state = State.NO_STREAM;
     checkpoint = null;
-    window.reset(backups);
+    window.reset(receivers());
   }
 }

@@ -31,8 +31,10 @@ class CheckpointSenderTest {
   private static final long SECOND = 1_000_000_000;
   private static final NodeId BACKUP = new NodeId("backup:1");
   private static final NodeId REPLACEMENT = new NodeId("backup:2");
+  private static final NodeId COLD = new NodeId("cold:1");
 
   private final List<CheckpointMessage> sent = new ArrayList<>();
+  private final List<CheckpointMessage> sentCold = new ArrayList<>();
   private final Partition partition;
   private final CheckpointSender checkpointSender;
   private long nowNanos;
@@ -64,7 +66,7 @@ class CheckpointSenderTest {
             partition,
             1024,
             nowNanos,
-            (_, message) -> sent.add(message),
+            (to, message) -> (to.equals(COLD) ? sentCold : sent).add(message),
             (_, _, _) -> new CompletableFuture<>());
     checkpointSender.setBackups(1, List.of(BACKUP), false);
     pass(30);
@@ -194,6 +196,35 @@ class CheckpointSenderTest {
     pass(600);
 
     assertFalse(checkpointSender.lacksRoom());
+  }
+
+  @Test
+  void aColdReplicaGetsCheckpointsOnlyAfterAWhileAndNoneAfterItRefuses() {
+    checkpointSender.setColdReplicas(1, List.of(COLD), nowNanos);
+    confirm(BACKUP);
+    pass(33);
+    assertEquals(List.of(), sentCold);
+    pass(3);
+    Chunk first = lastChunk();
+    assertEquals(0, first.number());
+    assertEquals(first.stream(), sentCold.getFirst().stream());
+
+    checkpointSender.receive(COLD, new CheckpointMessage.Refused(first.stream()), nowNanos);
+    sentCold.clear();
+    confirmAndCheckpointAgain(BACKUP);
+    assertEquals(first.stream(), lastChunk().stream());
+    assertEquals(1, lastChunk().number());
+    assertEquals(List.of(), sentCold);
+  }
+
+  @Test
+  void aPartitionThatMayHaveGrownLargeBeginsNoStreamForAColdReplica() {
+    confirm(BACKUP);
+    pass(60);
+    checkpointSender.setColdReplicas(1, List.of(COLD), nowNanos);
+    pass(60);
+    assertEquals(1, sentOf(Chunk.class).size());
+    assertEquals(List.of(), sentCold);
   }
 
   private void refuseFor(int seconds) {

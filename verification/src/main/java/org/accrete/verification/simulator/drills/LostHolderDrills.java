@@ -16,6 +16,8 @@ import org.accrete.verification.simulator.FaultType;
 final class LostHolderDrills {
   private static final double MINUTE = 60;
 
+  private static final String NO_INLINING = ".pragma \"disable-passes\" \"inline-relations\"\n";
+
   private static final String DEPTHS =
       """
       .decl edge(from: number, to: number)
@@ -54,7 +56,14 @@ final class LostHolderDrills {
               "BOTH_HOLDERS_RESTARTED_AMONG_QUERIES",
               DrillSettings.slow(6),
               LostHolderDrills::bothHoldersRestartedAmongQueries),
-          new Drill("BOTH_EMPTIED_LATE", DrillSettings.slow(6), LostHolderDrills::bothEmptiedLate),
+          new Drill(
+              "BOTH_EMPTIED_LATE",
+              DrillSettings.slow(6),
+              cluster -> bothEmptiedLate(cluster, DEPTHS_INLINED, 200)),
+          new Drill(
+              "BOTH_EMPTIED_LATE_WITH_A_DERIVED_TABLE",
+              DrillSettings.slow(6),
+              cluster -> bothEmptiedLate(cluster, NO_INLINING + DEPTHS, 400)),
           new Drill(
               "BOTH_EMPTIED_LATE_COSTS_ONLY_THE_STAGE",
               DrillSettings.slow(6),
@@ -83,15 +92,15 @@ final class LostHolderDrills {
         "seconds lost and not reported", undone - CrashDrills.mostLost(cluster.finish(query)), 0);
   }
 
-  /** No copy of the partition is left, and the stage is minutes old. */
-  static void bothEmptiedLate(DrillCluster cluster) {
-    long query = cluster.submit(DrillPrograms.withRepeatedWork(DEPTHS_INLINED, Map.of(), 200));
+  /** Only a cold replica is left of the partition, and the stage is minutes old. */
+  static void bothEmptiedLate(DrillCluster cluster, String text, int tries) {
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), tries));
     cluster.advance(110 * SECOND);
     cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
     cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
   }
 
-  /** The same fault. All firings must be repeated, but nothing else. */
+  /** The same fault. At worst all firings are repeated, but nothing else. */
   static void bothEmptiedLateCostsOnlyTheStage(DrillCluster cluster) {
     Example job = DrillPrograms.withRepeatedWork(DEPTHS_INLINED, Map.of(), 200);
     double undisturbed = cluster.finish(cluster.submit(job)).seconds();
