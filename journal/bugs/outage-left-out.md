@@ -15,9 +15,12 @@ Each entry of the log now also says how far the leader's clock is from the date 
 A first attempt at this failed in two cases. A leader that had taken over without a restart had asked too few nodes, so now every leader asks up to four, in each epoch and every ten seconds.
 And a clock that was put forward moved the cluster's own clock on by 30 s, so the agreed dates now shorten that step. They never lengthen it, so nothing expires sooner.
 
+**A third fix.** Seed 47 of `STAGE_GIVEN_UP` reported 19 s of 28. The leader had restarted with a wrong clock and won the election, and the 13 s since its last entry were left out.
+The coordinators that had kept running knew that time, but their word was used only as an upper bound. It is now what is reported.
+
 **Cost.** Those probes, and about three bytes in each entry.
 
 **What no rule can tell.** If every coordinator was down, and most hosts' clocks disagreed or jumped together, nothing has measured the outage. Answers are not affected.
 
 **Test.** In `OutageTest`, `anOutageIsReportedThoughTheLeadersClockIsFarOff`, `aClockThatWasAlwaysFarOffTimesIt`, `nodesThatKeptRunningTimeALongOutageToo` and `theOtherClocksTimeItForOneThatIsALittleOff` fail without the fix.
-The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` and `soItIsIfThatLeaderTookOverWithoutARestart` fail without the second fix.
+The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` and `soItIsIfThatLeaderTookOverWithoutARestart` fail without the second fix, and `coordinatorsThatKeptRunningTimeItThoughNoTwoClocksAgree` without the third.

@@ -36,6 +36,9 @@ final class ClusterClock {
   /** The most that it can be behind, by the word of nodes that have not restarted. */
   private long mostOutageMillis;
 
+  /** Whether one of those is a coordinator, whose word is then exact. */
+  private boolean isWitnessed;
+
   private final Optional<Long> lastAheadMillis;
 
   /**
@@ -56,8 +59,9 @@ final class ClusterClock {
     mostOutageMillis = restarted ? Long.MAX_VALUE : 0;
   }
 
-  /** A coordinator that has not restarted applied the last change so long ago. */
-  void boundOutage(long idleNanos) {
+  /** A node that has not restarted applied the last change so long ago, or else started then. */
+  void boundOutage(long idleNanos, boolean isCoordinator) {
+    isWitnessed |= isCoordinator;
     mostOutageMillis =
         Math.clamp(lastMillis + idleNanos / 1_000_000 - millis(), 0, mostOutageMillis);
   }
@@ -72,7 +76,10 @@ final class ClusterClock {
 
   /** How much of the outage {@link #skipOutage} leaves out, as far as that is known. */
   long uncountedMillis(NodeId formerLeader) {
-    long outageMillis = betweenAgreedDates().orElseGet(() -> sinceLeadersDate(formerLeader));
+    long outageMillis =
+        isWitnessed
+            ? mostOutageMillis
+            : betweenAgreedDates().orElseGet(() -> sinceLeadersDate(formerLeader));
     return Math.max(0, Math.min(outageMillis, mostOutageMillis) - believedOutageMillis());
   }
 

@@ -25,6 +25,7 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
@@ -126,8 +127,9 @@ public final class WorkingState {
   }
 
   /** See {@link ClusterClock#boundOutage}. */
-  public void boundOutage(long idleNanos) {
-    time.boundOutage(idleNanos);
+  public void boundOutage(NodeId peer, long idleNanos) {
+    time.boundOutage(
+        idleNanos, state.view().findLive(peer).filter(Member::coordinator).isPresent());
   }
 
   /** Notes what another node's wall clock says. */

@@ -174,7 +174,7 @@ public final class MembershipManager {
       detector.refused(from);
     } else if (state.view().isLive(from, incarnation)) {
       detector.heard(from);
-      workingState.boundOutage(reply.idleNanos());
+      workingState.boundOutage(from, reply.idleNanos());
 
     } else {
       if (detector.isSuspected(from)) {

@@ -120,6 +120,19 @@ class OutageTest extends QueryScenario {
     assertEquals(20, lostSeconds(query), 2, "seconds lost");
   }
 
+  @Test
+  void coordinatorsThatKeptRunningTimeItThoughNoTwoClocksAgree() throws IOException {
+    for (Member member : cluster.state().view().live()) {
+      cluster.wallErrorMillis += 60_000;
+      cluster.peerWallErrorMillis.put(member.id(), cluster.wallErrorMillis);
+    }
+    cluster.pass(11_000);
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = -3_600_000;
+    cluster.restartLeaderAfter(12_000);
+    assertEquals(13, cluster.status(query).seconds(), 2);
+  }
+
   private double lostSeconds(long query) {
     return cluster.status(query).recoveries().getFirst().lostSeconds();
   }

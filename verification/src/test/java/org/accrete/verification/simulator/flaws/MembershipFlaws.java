@@ -87,7 +87,7 @@ final class MembershipFlaws {
           new Flaw(
               "WALL_CLOCKS_MEASURE_A_LONE_RESTART",
               test("OutageTest", "nodesThatKeptRunningCorrectAClockThatIsALittleOff"),
-              edit("WorkingState", "time.boundOutage(idleNanos);", "")),
+              edit("MembershipManager", "workingState.boundOutage(from, reply.idleNanos());", "")),
           new Flaw(
               "UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN",
               drill("SNAPSHOT_AT_A_DEAF_NODE"),
