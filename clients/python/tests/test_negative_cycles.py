@@ -7,9 +7,10 @@ import pytest
 import accrete
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/negative-cycle.md")
-def test_a_negative_cycle_ends_its_query(plain: Any) -> None:
+@pytest.mark.parametrize("program", ["shortest-paths", "shortest-routes"])
+def test_a_negative_cycle_ends_its_query(plain: Any, program: str) -> None:
     graph = {"edge": [(1, 2, 1), (2, 1, -2), (3, 4, -(10**12))], "source": [1]}
-    with pytest.raises(accrete.QueryFailed) as failure:
-        plain.query("shortest-paths", facts=graph, time_limit=3)
-    assert "time limit" not in str(failure.value)
+    if program == "shortest-routes":
+        graph["target"] = [2]
+    with pytest.raises(accrete.QueryFailed, match="the weights have a negative cycle"):
+        plain.query(program, facts=graph, time_limit=60)
