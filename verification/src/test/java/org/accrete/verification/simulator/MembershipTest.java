@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
@@ -138,16 +139,7 @@ class MembershipTest {
    */
   @Test
   void aHostWhoseNodesStallInTurnLosesNone() {
-    SeededRandom random = new SeededRandom(2);
-    for (SimulatedMachine machine : cluster.onHost(cluster.machines.getLast().host)) {
-      SimulatedProcess process = machine.incarnation().orElseThrow().process();
-      for (long at = random.between(0, 1_000) * MILLISECOND; at < 20 * SECOND; ) {
-        timeline.after(at, process::pause);
-        at += random.between(400, 800) * MILLISECOND;
-        timeline.after(at, process::resume);
-        at += random.between(10, 200) * MILLISECOND;
-      }
-    }
+    stallTheLastHostsNodesInTurn();
     int before = timeline.trace().size();
     timeline.runUntil(() -> false, 22 * SECOND);
     String ofTheHost = ".*: node " + cluster.machines.getLast().host + ":\\d+ ";
@@ -159,6 +151,38 @@ class MembershipTest {
     assertEquals(up(formed), up(status));
     assertEquals(NODES / HOSTS, relieved);
     assertTrue(status.epoch() - formed.epoch() <= relieved);
+  }
+
+  /** With no partitions to give up, nothing excuses an epoch. */
+  @Test
+  void suchAHostCausesNoEpochIfItHasNoWork() {
+    List<NodeId> nodes =
+        cluster.onHost(cluster.machines.getLast().host).stream().map(each -> each.id).toList();
+    nodes.forEach(node -> large.ask(service -> service.drain(Caller.OPERATOR, node, true)));
+    ClusterReport drained =
+        large.until(status ->
+            status.copies().incomplete() == 0
+                && status.moving() == 0
+                && status.nodes().stream()
+                    .noneMatch(node -> nodes.contains(node.id()) && node.held() > 0));
+    stallTheLastHostsNodesInTurn();
+    timeline.runUntil(() -> false, 22 * SECOND);
+    ClusterReport status = large.ask(ClusterService::cluster);
+    assertEquals(drained.epoch(), status.epoch());
+    assertEquals(up(formed), up(status));
+  }
+
+  private void stallTheLastHostsNodesInTurn() {
+    SeededRandom random = new SeededRandom(2);
+    for (SimulatedMachine machine : cluster.onHost(cluster.machines.getLast().host)) {
+      SimulatedProcess process = machine.incarnation().orElseThrow().process();
+      for (long at = random.between(0, 1_000) * MILLISECOND; at < 20 * SECOND; ) {
+        timeline.after(at, process::pause);
+        at += random.between(400, 800) * MILLISECOND;
+        timeline.after(at, process::resume);
+        at += random.between(10, 200) * MILLISECOND;
+      }
+    }
   }
 
   private void assertEvicted(String fault, List<SimulatedMachine> victims, long withinNanos) {

@@ -68,6 +68,10 @@ final class DerivedTableDrills {
               SETTINGS,
               DerivedTableDrills::faultDuringAChainOfRebuilds),
           new Drill(
+              "REBUILD_FROM_TABLES_THAT_WERE_LET_GO",
+              SETTINGS,
+              DerivedTableDrills::rebuildFromTablesThatWereLetGo),
+          new Drill(
               "ANY_FAULT_DURING_A_REBUILD", SETTINGS, DerivedTableDrills::anyFaultDuringARebuild),
           new Drill(
               "REBUILD_FROM_COMPACTED_INPUT",
@@ -180,6 +184,24 @@ final class DerivedTableDrills {
         cluster.random().pick(cluster.coordinators()),
         2 * SECOND);
     requireCheapRecovery(cluster, cluster.finish(query));
+  }
+
+  /** The query itself no longer needs the tables that its recursion's input is made from. */
+  static void rebuildFromTablesThatWereLetGo(DrillCluster cluster) {
+    String chain =
+        """
+        .pragma "disable-passes" "inline-relations,push-down-extremes,materialize-views"
+        .decl back, link(a: number, b: number, min weight: number)
+        back(y + 1, x + 1, w) :- edge(x, y, w).
+        link(x - 1, y - 1, w) :- back(y, x, w).
+        """;
+    long query = cluster.submit(descent(cluster, 1_000, "link(x, y, w)", chain));
+    awaitRecursion(cluster);
+    cluster.advance(5 * SECOND);
+    cluster.inject(FaultType.DESTRUCTION, cluster.random().pick(cluster.workers()), SECOND);
+    QueryReport ended = cluster.finish(query);
+    cluster.assertAtMost("rebuilds too few", 2 - rebuilds(ended).count(), 0);
+    requireCheapRecovery(cluster, ended);
   }
 
   /** These faults may cost the rebuild, but not the query. */

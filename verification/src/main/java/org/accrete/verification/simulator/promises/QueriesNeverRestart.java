@@ -2,6 +2,7 @@ package org.accrete.verification.simulator.promises;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,7 +96,9 @@ final class QueriesNeverRestart extends QueryPromise {
     List<String> needed = titles(sealed(twin.apply(exampleOf(status.id())).ending()));
     return again.stream()
         .filter(needed::contains)
-        .filter(title -> timesSealed(done, title) > timesSealed(needed, title))
+        .filter(title ->
+            Collections.frequency(done, title) > Collections.frequency(needed, title)
+                || timesSealed(done, title) > timesSealed(needed, title))
         .filter(title -> mayBeRepeated(title, status))
         .map(title -> "sealed \"" + title + "\" more often than without faults")
         .findFirst();
@@ -117,7 +120,7 @@ final class QueriesNeverRestart extends QueryPromise {
         || !SealedTables.areDifferentTables(log.get(), status.id(), storesOf(title));
   }
 
-  /** What else a stage derives depends on the layouts of the inputs, which the twin's may lack. */
+  /** Work may also be done again in a stage that derives more, and so has another title. */
   private static long timesSealed(List<String> titles, String title) {
     return titles.stream().filter(each -> storesOf(each).containsAll(storesOf(title))).count();
   }

@@ -12,7 +12,7 @@ final class AggregateFlaws {
       List.of(
           new Flaw(
               "NESTED_SLICES_BOTH_COUNT",
-              test("PartialAggregatesTest", "aSumThatCancelsStillSupersedesItsParts"),
+              drill("SLICES_CUT_AFRESH"),
               edit("Slice", "start < coveredUpTo", "false")),
           new Flaw(
               "AN_EARLIER_KEY_PASSES_FOR_NEW",

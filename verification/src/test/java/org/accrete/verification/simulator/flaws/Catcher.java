@@ -9,6 +9,9 @@ sealed interface Catcher {
   /** One of a series of simulations must fail. */
   record Simulated(LongFunction<Scenario> nth) implements Catcher {}
 
+  /** A simulation that the flaw may also hang or crash, and which so needs a process of its own. */
+  record Apart(Scenario scenario) implements Catcher {}
+
   /** A test of the flawed module must fail. It takes no arguments and needs no set-up method. */
   record UnitTest(String type, String method) implements Catcher {}
 

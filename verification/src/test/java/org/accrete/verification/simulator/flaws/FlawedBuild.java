@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.accrete.verification.simulator.Scenario;
@@ -25,9 +26,13 @@ import org.accrete.verification.simulator.SimulateCommand;
 
 /** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
 final class FlawedBuild implements AutoCloseable {
+  private static final int MOST_SECONDS_APART = 120;
+
   private final URLClassLoader loader;
+  private final Path scratch;
 
   FlawedBuild(Flaw flaw, Path scratch) throws IOException {
+    this.scratch = scratch;
     String classPath = System.getProperty("java.class.path");
     Map<Path, String> sources = new LinkedHashMap<>();
     for (SourceEdit edit : flaw.edits()) {
@@ -68,6 +73,39 @@ final class FlawedBuild implements AutoCloseable {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** How the scenario fails in another process, if it does. Without the flaw it must pass. */
+  Optional<String> failureApart(Scenario scenario) throws IOException, InterruptedException {
+    assertEquals(Optional.empty(), scenario.run().failure(), "it fails without the flaw too");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-ea",
+                "-Xmx1g",
+                "-XX:ErrorFile=" + scratch.resolve("crash.log"),
+                "-cp",
+                scratch + File.pathSeparator + System.getProperty("java.class.path"),
+                SimulateCommand.class.getName()));
+    command.addAll(List.of(scenario.arguments().split(" ", -1)));
+    Path output = scratch.resolve("output");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      if (!process.waitFor(MOST_SECONDS_APART, TimeUnit.SECONDS)) {
+        return Optional.of("it never ends");
+      }
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readAllLines(output).stream()
+        .filter(line -> line.startsWith(scenario.replayCommand()) || line.contains("fatal error"))
+        .filter(line -> !line.contains("# passed"))
+        .findFirst();
   }
 
   /** The assertion that fails when the test runs against the flawed copy, if any. */

@@ -25,12 +25,14 @@ final class PlantedFlawsTest {
   @ParameterizedTest
   @MethodSource("org.accrete.verification.simulator.flaws.Flaw#all")
   @Execution(ExecutionMode.CONCURRENT)
-  void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException, ReflectiveOperationException {
+  void isCaught(Flaw flaw, @TempDir Path scratch)
+      throws IOException, ReflectiveOperationException, InterruptedException {
     ScenarioBatch.silenceNodes();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
       Optional<String> caught =
           switch (flaw.catcher()) {
             case Catcher.Simulated(LongFunction<Scenario> nth) -> search(build, nth);
+            case Catcher.Apart(Scenario scenario) -> build.failureApart(scenario);
             case Catcher.UnitTest test -> build.failure(test);
             case Catcher.Transcript transcript -> build.failure(transcript);
           };

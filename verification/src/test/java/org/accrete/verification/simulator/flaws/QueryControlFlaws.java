@@ -25,9 +25,7 @@ final class QueryControlFlaws {
                   "")),
           new Flaw(
               "INPUTS_OF_UNCOPIED_TABLES_ARE_DELETED",
-              test(
-                  "UncopiedTablesTest",
-                  "aTableThatTheQueryHasLetGoStaysForAnUncopiedOneMadeFromIt"),
+              drill("REBUILD_FROM_TABLES_THAT_WERE_LET_GO"),
               edit("CatalogueGc", "keepInputsOfUncopied(wanted);", "")),
           new Flaw(
               "A_TABLE_IS_DELETED_UNDER_ITS_REBUILD",
@@ -48,6 +46,13 @@ final class QueryControlFlaws {
                   "PartBuilderTest",
                   "anIntermediateTableHasTheSameBytesWhateverOrderItsRowsCameIn"),
               edit("PartBuilder", "&& seal.role() instanceof Seal.Visible", "")),
+          new Flaw(
+              "REBUILT_ROWS_OF_A_SCANNED_TABLE_KEEP_THEIR_ORDER_OF_ARRIVAL",
+              drill("REBUILD_FROM_TABLES_THAT_WERE_LET_GO"),
+              edit(
+                  "PartBuilder",
+                  "if (distinct && mayBeUnordered(seal)) {",
+                  "if (distinct && (mayBeUnordered(seal) || store.name().equals(\"back\"))) {")),
           new Flaw(
               "A_NEW_LEADER_REVIEWS_AT_ONCE",
               test("EstimateReviewTest", "aNewLeaderAsksOnlyWhenTheLastOneWouldHave"),

@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.flaws.Catcher.transcript;
 import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
 
 import java.util.List;
+import org.accrete.verification.simulator.drills.Drill;
 
 /** Flaws in {@code storage}, and in the tables and memory of {@code core}. */
 final class StorageFlaws {
@@ -25,7 +26,7 @@ final class StorageFlaws {
           // This one was made.
           new Flaw(
               "DAMAGED_SPILLS_ARE_READ",
-              Catcher.test("MemoryBlockTest", "noWayOfReadingPassesAFlippedBit"),
+              new Catcher.Apart(Drill.named("ROT_IN_SPILLS").seeded(1)),
               edit(
                   "LineChecksums",
                   "(int) (word >>> shiftOf(line * Integer.BYTES)) != sum",

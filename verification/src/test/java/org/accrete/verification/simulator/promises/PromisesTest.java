@@ -165,6 +165,16 @@ final class PromisesTest {
   }
 
   @Test
+  void aStageOfTheTwinThatDerivesMoreExcusesNoRestart() {
+    QueriesNeverRestart promise =
+        new QueriesNeverRestart(
+            () -> 0, _ -> new FaultFreeRun(0, sealing(List.of("a", "a, b"))), List::of);
+    promise.check(SUBMITTED);
+    Observation ending = new Observation.Reported(sealing(List.of("a", "a", "b")));
+    assertThrows(Promise.Broken.class, () -> promise.check(ending));
+  }
+
+  @Test
   void cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain() {
     judgeTwoCuts(List.of(Map.of("one", 1L), Map.of("one", 1L, "other", 2L)));
     assertThrows(
