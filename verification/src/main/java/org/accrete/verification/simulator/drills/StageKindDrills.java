@@ -18,7 +18,8 @@ final class StageKindDrills {
   private static final double MINUTE = 60;
 
   /** What a crash cost by the client's clock, and by the query's own report. */
-  private record Cost(double seconds, double reported, double secondsIntoStage) {}
+  private record Cost(
+      double seconds, double sinceItsStageBegan, double reported, double secondsIntoStage) {}
 
   static final List<Drill> ALL =
       List.of(
@@ -100,6 +101,8 @@ final class StageKindDrills {
     cluster.assertAtMost(
         "seconds by which the crash came before its stage", -cost.secondsIntoStage(), 0);
     cluster.assertAtMost("seconds lost and not reported", cost.seconds() - cost.reported(), 0);
+    cluster.assertAtMost(
+        "the same, from the start of its stage", cost.sinceItsStageBegan() - cost.reported(), 0);
   }
 
   private static Example overATree(SeededRandom random, String rules, int tries) {
@@ -141,10 +144,11 @@ final class StageKindDrills {
     cluster.assertAtMost("stages added", ended.stages().size() - stages.size(), 0);
     cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
-    // The earlier stages ended before the crash, so it has no part in how long they took.
+    // Earlier stages that happened to be quicker must not hide some of the cost.
     double laterStart =
         ended.stages().get(stages.indexOf(longest)).atSeconds() - longest.atSeconds();
     return new Cost(
+        cost,
         cost - laterStart,
         ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum(),
         crashSeconds - longest.atSeconds() - laterStart);
