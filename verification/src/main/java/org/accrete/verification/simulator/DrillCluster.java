@@ -329,12 +329,15 @@ public final class DrillCluster {
     injector.backUp();
   }
 
-  /** The node's backups are left with the checkpoints that they had at the last copy. */
+  /**
+   * The node's backups and cold replicas are left with the checkpoints that they had at the last
+   * copy.
+   */
   public void rollBackCheckpointsOf(NodeId owner) {
     monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.LOST_CHECKPOINTS, 0));
     state().view().placement().stream()
         .filter(replicas -> replicas.owner().equals(owner))
-        .flatMap(replicas -> replicas.backups().stream())
+        .flatMap(replicas -> replicas.allHolders().stream().skip(1))
         .forEach(backup -> injector.rollBackCheckpoints(cluster.machine(backup)));
   }
 

@@ -49,6 +49,14 @@ final class LostHolderDrills {
               DrillSettings.slow(6),
               LostHolderDrills::bothHoldersRestarted),
           new Drill(
+              "BOTH_OF_TWO_HOLDERS_RESTARTED",
+              DrillSettings.slow(6).withCopies(2),
+              LostHolderDrills::bothHoldersRestarted),
+          new Drill(
+              "BOTH_OF_TWO_EMPTIED_LATE_COSTS_ONLY_THE_STAGE",
+              DrillSettings.slow(6).withCopies(2),
+              LostHolderDrills::bothEmptiedLateCostsOnlyTheStage),
+          new Drill(
               "BACKUP_FOLLOWS_ITS_OWNER",
               DrillSettings.slow(6),
               LostHolderDrills::backupFollowsItsOwner),

@@ -63,7 +63,7 @@ final class QueryControlFlaws {
               edit("SpaceManager", "all > space.fullMemoryBytes()", "all > space.memoryBytes()")),
           new Flaw(
               "CHECKPOINTS_ARE_NOT_SOUGHT",
-              drill("BOTH_HOLDERS_RESTARTED"),
+              drill("BOTH_OF_TWO_HOLDERS_RESTARTED"),
               edit(
                   "StageDecisionHandler",
                   "!membership.seeksCheckpoints(stage, staleCovers)",
