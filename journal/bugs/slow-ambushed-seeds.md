@@ -21,4 +21,10 @@ Adding a query's fault-free time to the deadline would be sound, but it has twic
 
 **Seed 408 is the same, and no hang.** At `697a3d57` its program takes a mean over a join of 3.3 million tuples, on nodes that handle under 2,000 rows a second. Its counts rise steadily, at the same pace
 with its faults and without them. With no fault and ten times the deadline, it is exact after 1,248 s. The mean stands in a recursive rule whose recursive atom never matches. The reference evaluator therefore skips it, while the plan computes it for every group before the recursion begins.
-A fix needs aggregates that are computed on demand, and was not built. `SlowSeedsTest.soDoesOneWhoseAggregateIsNeverRead` is expected to fail.
+
+**Its fix.** An aggregate that is expected to join over a million rows, and 64 times what it reads, now waits until the recursion asks for it, if the rule's recursive atoms are only a condition. That reuses the rounds in which a recursion tells an aggregate its groups.
+The query now ends after 11 s. Our first attempt covered only aggregates with no group, and did nothing, since this mean has one for each vertex.
+
+**Cost.** Where the condition does hold, such a recursion takes a second round. An aggregate whose groups are linked to the recursive atom is still computed for all groups, since asking for each could take a round for each step.
+
+**Test.** `SlowSeedsTest.soDoesOneWhoseAggregateIsNeverRead`, and `PlannedRoundsTest.aDearAggregateIsComputedOnlyOnceTheRecursionNeedsIt`.

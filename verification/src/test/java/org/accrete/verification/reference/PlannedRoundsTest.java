@@ -14,6 +14,7 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recursion that must tell an aggregate its groups computes it in place, or else in rounds. */
@@ -44,6 +45,35 @@ final class PlannedRoundsTest {
     InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
     PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
     assertEquals(1, query.stages.stream().filter(StagePlan::recursive).count());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "count, 3, 2",
+    "sum i - j, 3, 2",
+    "min i / (j - 7), 9, 1",
+    "mean 1.5, 9, 1",
+    "min i / (j - 7), 3, 0"
+  })
+  void aDearAggregateIsComputedOnlyOnceTheRecursionNeedsIt(String function, int needs, int rounds) {
+    Example example =
+        Example.of(
+            """
+            .decl w(x: number) w(range(0, 12)).
+            .decl r(x: number) .output r
+            r(0).
+            r(x + 1) :- r(x), x < 5.
+            r(100 + k) :- r(%d), w(k), %s : { w(i), w(j), i + j > k } != 3.
+            """
+                .formatted(needs, function),
+            Map.of());
+    PlannerThresholds small = new PlannerThresholds(0, 2_000, 0, 0, 10, Long.MAX_VALUE);
+    InterpretedQuery query = new InterpretedQuery(2, small, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    List<String> titles =
+        query.stages.stream().filter(StagePlan::recursive).map(StagePlan::title).toList();
+    assertTrue(titles.stream().allMatch(title -> title.contains("groups of")), titles::toString);
+    assertTrue(rounds == 0 || rounds == titles.size(), titles::toString);
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Seeds whose queries once ended later than the checkers allow. */
@@ -28,10 +27,7 @@ final class SlowSeedsTest {
   void soDoesOneWhoseAggregateIsNeverRead() {
     ScenarioBatch.silenceNodes();
     ScenarioResult result = RandomScenario.ambush(408).run();
-    ExpectedFailure.of(
-        "bugs/slow-ambushed-seeds.md",
-        "FinishesOnceFaultsStop",
-        () -> assertTrue(result.failure().isEmpty(), result::verdict));
+    assertTrue(result.failure().isEmpty(), result::verdict);
   }
 
   @Test

@@ -41,6 +41,8 @@ final class AggregateLowering {
    */
   private static final int MOST_SPLIT_AGGREGATES = 512;
 
+  private static final int DEAR_RATIO = 64;
+
   private final RuleLowering lowering;
   private final LoweringScope scope;
   private final Map<Asked, Results> answered = new HashMap<>();
@@ -78,14 +80,19 @@ final class AggregateLowering {
     List<Register> group = aggregate.group();
     List<Goal> settled =
         Goal.evaluable(branch.goals().stream().filter(goal -> !scope.isRecursive(goal)).toList());
-    if (!Goal.boundBy(settled).containsAll(group)) {
+    boolean isDeferred =
+        Goal.boundBy(settled).containsAll(group)
+            && recursOnlyAsACondition(branch, group)
+            && isDear(aggregate, settled);
+    if (isDeferred || !Goal.boundBy(settled).containsAll(group)) {
       boolean maySplit =
           !aggregate.hasDefault()
               || Math.pow(2, (double) defaults) * whole.aggregateCount() <= MOST_SPLIT_AGGREGATES;
-      if (maySplit && bindsItsGroup(aggregate)) {
+      if (!isDeferred && maySplit && bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
-      if (!aggregate.needsRelation()
+      if (!isDeferred
+          && !aggregate.needsRelation()
           && aggregate.conditionOfDefault().isEmpty()
           && fitsOnePartition(aggregate)) {
         return List.of(new Case(branch.and(subquery(aggregate)), List.of()));
@@ -402,6 +409,34 @@ final class AggregateLowering {
 
   private static boolean bindsItsGroup(Body.Aggregate aggregate) {
     return aggregate.body().certain().containsAll(aggregate.group());
+  }
+
+  /**
+   * Then the recursion asks for no group or for all, so that asking takes one more round at most.
+   */
+  private boolean recursOnlyAsACondition(Branch branch, List<Register> group) {
+    return branch.goals().stream().anyMatch(scope::isRecursive)
+        && Goal.connectedTo(group, branch.goals(), List.of()).stream()
+            .noneMatch(scope::isRecursive);
+  }
+
+  /**
+   * Whether it joins so much more than it reads that a recursion should first show a need for it.
+   */
+  private boolean isDear(Body.Aggregate aggregate, List<Goal> settled) {
+    ProgramStatistics statistics = scope.statistics();
+    List<Goal> own =
+        Goal.evaluable(aggregate.body().goals().stream().filter(scope::isAnalysed).toList());
+    List<Goal> asking = settled.stream().filter(scope::isAnalysed).toList();
+    double joins =
+        statistics.estimate(own).rows()
+            * statistics
+                .estimate(asking)
+                .distinct(Lists.without(aggregate.group(), Goal.boundBy(own)));
+    double read =
+        statistics.largest(
+            Lists.concat(own, asking).stream().flatMap(Goal::relationsRead).toList());
+    return joins > Math.max(DEAR_RATIO * read, (double) statistics.thresholds().largeRows());
   }
 
   /** Whether the rest of the rule is expected to ask for few of the groups that the body has. */
