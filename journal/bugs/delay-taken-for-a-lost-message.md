@@ -11,4 +11,4 @@ Those of a stage newer than any that the node knows are now kept, within the sam
 
 **What remains by design.** A link that carries waves but no facts for 5 s still costs an epoch. So do early facts beyond an eighth of the heap's budget.
 
-**Test.** The drill `LONG_WAITS_FOR_A_TURN`, and `WaitingThreadsTest.earlyFramesAreKeptHoweverLateTheOrdersCome`.
+**Test.** The drill `LONG_WAITS_FOR_A_TURN`, and `WaitingThreadsTest.earlyFramesAreKeptHoweverLateTheOrdersCome`. `DrillsTest` expects `BATCHES_THAT_ARE_ONLY_LATE` to fail.

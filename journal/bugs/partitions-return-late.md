@@ -27,4 +27,4 @@ We tried two changes for the first, in the simulator only. Repair may have 24 ch
 The better one was run against the simulator's tests, and one failed: seed 1050 of `RUN_OF_CRASHES_ON_24_NODES` lost 64 s to a crash, where its worst had been 52. We did not find out whether the copying or a new schedule caused that.
 Promise 4 matters more, so neither was kept at first. Once the checkpoints had more slack, we built the better one again (`RepairSlots`). In the earlier trial, with three times the data sets, the node was still idle for over 100 s.
 
-**Test.** `RebalancingTest.aNodeThatJustMissesAHandoverOwnsAPartitionWithinAHundredSeconds` fails without the fix. The drill `RETURN_WITH_MUCH_TO_COPY` fails unless small parts fill the window.
+**Test.** `RebalancingTest.aNodeThatJustMissesAHandoverOwnsAPartitionWithinAHundredSeconds` fails without the fix. The drill `RETURN_WITH_MUCH_TO_COPY` fails unless small parts fill the window. `DrillsTest` expects `RETURN_WITH_TOO_MUCH_TO_COPY` to fail.

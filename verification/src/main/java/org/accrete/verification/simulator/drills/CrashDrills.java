@@ -35,6 +35,10 @@ final class CrashDrills {
               "BLACKOUT_AMONG_QUERIES",
               DrillSettings.slow(6),
               CrashDrills::ofEveryMachineAmongQueries),
+          new Drill(
+              "BLACKOUT_AND_ALL_JOINS_ARE_COUNTED",
+              DrillSettings.slow(4),
+              CrashDrills::ofEveryMachineAndTheirCounts),
           new Drill("BLACKOUT_AFTER_AN_INDEX", DrillSettings.of(4), CrashDrills::justAfterAnIndex),
           new Drill("BLACKOUT_AFTER_A_LOAD", DrillSettings.of(4), CrashDrills::justAfterALoad),
           new Drill(
@@ -87,6 +91,18 @@ final class CrashDrills {
   /** Only what was synced is left of the checkpoints. */
   static void ofEveryMachine(DrillCluster cluster) {
     injectLate(cluster, () -> FaultType.BLACKOUT);
+  }
+
+  /** The totals include work that was done twice, so a fault cannot make them smaller. */
+  static void ofEveryMachineAndTheirCounts(DrillCluster cluster) {
+    long first =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 800), 50));
+    QueryReport undisturbed = cluster.finish(first);
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (0.8 * undisturbed.seconds() * SECOND));
+    cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), SECOND);
+    cluster.assertAtMost(
+        "joins left out", undisturbed.tuplesJoined() - cluster.finish(query).tuplesJoined(), 0);
   }
 
   /** Three queries restore at once, and each rewinds as far as its stalest synced checkpoint. */

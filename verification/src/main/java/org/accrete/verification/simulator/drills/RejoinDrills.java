@@ -27,7 +27,14 @@ final class RejoinDrills {
           new Drill("PARTITIONS_RETURN", DrillSettings.of(8), RejoinDrills::besideASlowNode),
           new Drill(
               "PARTITIONS_RETURN_UNDER_LOAD", DrillSettings.slow(10), RejoinDrills::afterACollapse),
-          new Drill("RETURN_WITH_MUCH_TO_COPY", DrillSettings.of(6), RejoinDrills::withMuchToCopy),
+          new Drill(
+              "RETURN_WITH_MUCH_TO_COPY",
+              DrillSettings.of(6),
+              cluster -> withMuchToCopy(cluster, 120, SECOND / 2)),
+          new Drill(
+              "RETURN_WITH_TOO_MUCH_TO_COPY",
+              DrillSettings.of(6),
+              cluster -> withMuchToCopy(cluster, 16, 20 * SECOND)),
           new Drill("CRASH_IN_AN_INDEX_BUILD", DrillSettings.slow(5), RejoinDrills::inAnIndexBuild),
           new Drill(
               "RESTART_ON_TWO_HOSTS",
@@ -131,8 +138,8 @@ final class RejoinDrills {
   }
 
   /** Its disk is empty, and its peers are slow to send the parts of many tables. */
-  static void withMuchToCopy(DrillCluster cluster) {
-    for (int datasets = 0; datasets < 120; datasets++) {
+  static void withMuchToCopy(DrillCluster cluster, int datasets, long delayNanos) {
+    for (int made = 0; made < datasets; made++) {
       cluster.finish(
           cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 100, 50), 1)));
     }
@@ -140,7 +147,7 @@ final class RejoinDrills {
     cluster
         .network()
         .delay(
-            frame -> frame.traffic() == Traffic.PARTS && frame.to().equals(node) ? SECOND / 2 : 0);
+            frame -> frame.traffic() == Traffic.PARTS && frame.to().equals(node) ? delayNanos : 0);
     cluster.inject(FaultType.EMPTY_DISK, node, 5 * SECOND);
     cluster.advance(6 * SECOND);
     for (int idle = 0; !ownsAnything(cluster, node); idle++) {
