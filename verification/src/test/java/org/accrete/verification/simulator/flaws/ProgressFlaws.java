@@ -45,7 +45,7 @@ final class ProgressFlaws {
               edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
           new Flaw(
               "REWIND_NEEDS_DISCARDED_ROWS",
-              drill("CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS"),
+              drill("ONLY_CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS"),
               edit("StageCoordinator", "next.point() < counts.earliestRewind()", "false")),
           new Flaw(
               "SUSPENDED_STAGE_TAKEN_FOR_STUCK",
