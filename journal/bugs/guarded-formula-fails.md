@@ -16,10 +16,19 @@ variables that has several. The copy of a range or a witness must equal its orig
 Cases no longer multiply, but a check is still a large plan. With 60 such cycles a query took 37 s to plan on a busy core, and one ring of 50 values took over a minute, which is the limit for planning a stage. A check also keeps one case for each
 computed join key, and counts each case's aggregates towards the limit of 1,024. Such a query fails, and gives no wrong answer, but whether it fails depends on whether its plan meets the error.
 
-**What is left.** Version 0.1.0 answered none of these either: it refused such rings from seven values on, and a hundred cycles, and had not planned 33 keys and 33 aggregates after a minute. Lifting the limit of 1,024 was tried on that last
+**Fixes that failed.** Version 0.1.0 answered none of these either: it refused such rings from seven values on, and a hundred cycles, and had not planned 33 keys and 33 aggregates after a minute. Lifting the limit of 1,024 was tried on that last
 rule, which then had not finished after 200 s. So was taking every aggregate before the first split, which computes each once and stays under the limit: that rule, and one whose aggregates read the keys, had not finished after 200 s on busy cores.
 We then built joins that pass a failed key on: the atom reads a copy of its relation that has each row under its key and under a mark of failure. That left one case, but of 67 atoms, and the planner
-was still cutting it into stages after 100 s. Letting all the aggregates share their groups had not finished after 70 s on idle cores. Both were undone. A cure needs a check that is written as a chain of short clauses.
+was still cutting it into stages after 100 s. Letting all the aggregates share their groups had not finished after 70 s on idle cores. Both were undone.
+
+**The chain.** A check whose clauses would have over 500 joins in all, or over 1,024 cases, is now written as a chain of short clauses (`CheckChain`). Each link is a relation of the variables that are still needed, and of the worst error so far.
+The case in which a key failed and the case in which it did not derive the same link, so cases no longer add up. The rule of 33 keys and 33 aggregates now gives its answer, in 150 stages that took 40 s to plan in all on two busy cores.
+To try it widely, we made every check a chain, and ran `PlannedErrorsTest`, `CyclicDefinitionsTest`, `InjectedErrorsTest` and 500 seeds of `PassConditionsTest`.
+
+Its cost is that no planner orders the links by size. They follow the written order, with tests first and cross products last. Only the checks of very long rules are affected.
+
+**What is left.** The check of a ring of values that define each other grows with the square of the ring, so planning one of 50 still times out. A chain does not shorten the unrolling.
 
 **Test.** In `PlannedErrorsTest`, the tests from `aLongFormulaFailsOnlyInARowThatItsRuleKeeps` on. `CyclicDefinitionsTest` compares random cycles with the reference evaluator, and fails if there are too few rounds or the copies are not tied.
-`PlannerTest`'s rule with too many cases was one of these cycles, and is now one of 33 join keys and 33 aggregates. What is left is expected to fail in `PlannedErrorsTest.soIsOneOfManyComputedJoinKeysAndAggregates`; a ring takes too long for a test.
+`soIsOneOfManyComputedJoinKeysAndAggregates` and `CyclicDefinitionsTest.inALongRule` take the chain. `PlannerTest`'s rule with too many cases is now one of 363 nested counts.
+`PlannedErrorsTest.theCheckOfARingOfValuesGrowsAsTheRingDoes` is the expected failure.

@@ -412,12 +412,12 @@ final class PlannerTest {
   @Test
   void aRuleWithTooManyCasesFailsItsQueryAndNotThePlanner() {
     load("a", LARGE, row -> row);
-    String tests =
-        IntStream.range(0, 33)
-            .mapToObj(i -> "a(x + %1$d, _), min v%1$d : { a(y, v%1$d) } > %1$d".formatted(i))
-            .collect(joining(", "));
-    Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
-    errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));
+    // Each count doubles the cases of the body that it is in.
+    String nested = "a(_, _)";
+    for (int depth = 0; depth < 5; depth++) {
+      nested = "count : { %s } + count : { %<s } > count : { %<s }".formatted(nested);
+    }
+    Program program = compile("out(x, x) :- a(x, _), " + nested + ".");
     String reason =
         assertInstanceOf(NextAction.Fail.class, Planner.next(program, context())).reason();
     assertTrue(reason.startsWith("p.dl:4:1: too many aggregates"), reason);

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.lowering.ErrorCheck;
+import org.accrete.compiler.planner.lowering.ProgramLowering;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.verification.programs.Example;
@@ -274,10 +276,30 @@ final class PlannedErrorsTest {
 
   @Test
   void soIsOneOfManyComputedJoinKeysAndAggregates() {
-    Example example =
-        withCopiesOf(33, "x / y > 0, e(x + %d - %<d, _), min v%<d : { e(x, v%<d) } >= 0", 1);
+    String part = "x / y > 0, e(x + %d - %<d, _), min v%<d : { e(x, v%<d) } >= 0";
+    runOnce(withCopiesOf(33, part, 1));
+  }
+
+  /** Counts goals, since a ring that is long enough to time out would take a minute. */
+  @Test
+  void theCheckOfARingOfValuesGrowsAsTheRingDoes() {
     ExpectedFailure.of(
-        "bugs/guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
+        "bugs/guarded-formula-fails.md",
+        "twice the ring",
+        () -> assertTrue(goalsToCheckRing(16) < 3 * goalsToCheckRing(8), "twice the ring"));
+  }
+
+  private static long goalsToCheckRing(int values) {
+    String ring =
+        repeated(
+            values, ", ", at -> "a%d = a%d * 1, a%<d = x / y".formatted((at + 1) % values, at));
+    Program program = withCopiesOf(1, ring, 1).program();
+    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    ProgramLowering.Lowered lowered = ProgramLowering.lower(program, List.of("o"), query.context());
+    return ErrorCheck.of(lowered.rules().getFirst(), lowered.statistics()).needed().stream()
+        .flatMap(definition -> definition.clauses().stream())
+        .mapToLong(clause -> clause.body().size())
+        .sum();
   }
 
   @Test

@@ -24,11 +24,14 @@ public final class ErrorCheck {
 
   /** A program whose one answer holds the code of the rule's error, if it has one. */
   public static LogicalProgram of(Rule rule, ProgramStatistics statistics) {
-    try {
-      return of(rule, statistics, RuleLowering.Mode.CHECK);
-    } catch (RuleLowering.TooManyCases _) {
-      return of(rule, statistics, RuleLowering.Mode.CHECK_WITH_STAND_INS);
+    for (var mode : List.of(RuleLowering.Mode.CHECK, RuleLowering.Mode.CHECK_WITH_STAND_INS)) {
+      try {
+        return of(rule, statistics, mode);
+      } catch (RuleLowering.TooManyCases _) {
+        // The next form has fewer.
+      }
     }
+    return of(rule, statistics, RuleLowering.Mode.CHECK_IN_A_CHAIN);
   }
 
   private static LogicalProgram of(

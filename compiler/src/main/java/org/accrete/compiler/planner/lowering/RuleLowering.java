@@ -38,13 +38,18 @@ public final class RuleLowering {
 
   private static final int MOST_SPLIT_CASES = 64;
 
+  /** In all the clauses of a check. Planning more takes seconds, unless they form a chain. */
+  private static final int MOST_UNCHAINED_JOINS = 500;
+
   /** What the rule is lowered for. */
   enum Mode {
     DERIVE,
     /** An error check that may split, and gives up if that makes many cases. */
     CHECK,
     /** An error check whose cases do not multiply, at the price of more goals and relations. */
-    CHECK_WITH_STAND_INS
+    CHECK_WITH_STAND_INS,
+    /** The same as a {@link CheckChain}, for which no join order is chosen by cost. */
+    CHECK_IN_A_CHAIN
   }
 
   private final LiteralTranslator.Translated rule;
@@ -53,8 +58,10 @@ public final class RuleLowering {
   private final boolean isCheck;
   private final AggregateLowering aggregation;
   private int branchesMade;
+  private long joinsMade;
 
-  private record Partial(Branch branch, Body rest) {}
+  /** A case, and the part of its body that it has yet to take. */
+  record Partial(Branch branch, Body rest) {}
 
   /** A rule has more cases than any planner should be kept busy with. */
   @SuppressWarnings("serial")
@@ -92,7 +99,12 @@ public final class RuleLowering {
   }
 
   Clause clause(Atom head, List<Goal> goals) {
-    return new Clause(rule.rule(), rule.variables(), head, goals);
+    Clause clause = new Clause(rule.rule(), rule.variables(), head, goals);
+    joinsMade += clause.joins();
+    if (isCheck && mode != Mode.CHECK_IN_A_CHAIN && joinsMade > MOST_UNCHAINED_JOINS) {
+      throw new TooManyCases(rule.rule());
+    }
+    return clause;
   }
 
   /** Clauses that together derive what the rule does. */
@@ -117,7 +129,10 @@ public final class RuleLowering {
         needsStandIns(written)
             ? SingleDefinitions.of(StandIns.of(written, wanted, variables()), variables())
             : written;
-    int mostCases = mode == Mode.CHECK ? MOST_SPLIT_CASES : ProgramLimits.MAX_ALTERNATIVES;
+    if (mode == Mode.CHECK_IN_A_CHAIN) {
+      return new CheckChain(this, scope, wanted)
+          .branches(body, each -> advance(each.branch(), each.rest(), body));
+    }
     List<Branch> branches = new ArrayList<>();
     Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
     while (!waiting.isEmpty()) {
@@ -127,18 +142,21 @@ public final class RuleLowering {
       next.reversed().forEach(waiting::push);
       if (next.isEmpty()) {
         branches.add(partial.branch());
-        if (++branchesMade > mostCases) {
-          throw new TooManyCases(rule.rule());
-        }
+        requireFewCases(++branchesMade);
       }
     }
     return branches;
   }
 
+  void requireFewCases(int cases) {
+    if (cases > (mode == Mode.CHECK ? MOST_SPLIT_CASES : ProgramLimits.MAX_ALTERNATIVES)) {
+      throw new TooManyCases(rule.rule());
+    }
+  }
+
   private boolean needsStandIns(Body body) {
     int splits = body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size();
-    return mode == Mode.CHECK_WITH_STAND_INS
-        || (mode == Mode.CHECK && (splits > MOST_SPLITS || body.mayIgnoreAFailedValue()));
+    return isCheck && (mode != Mode.CHECK || splits > MOST_SPLITS || body.mayIgnoreAFailedValue());
   }
 
   /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
