@@ -205,6 +205,23 @@ class HeldUpRequestsTest {
     }
   }
 
+  @Test
+  void aSaveThatHasActedIsNotSaidToHaveFailedOnceItsProgramCannotCompile() throws Exception {
+    load("source");
+    Map<String, Object> save =
+        Map.of(
+            "request_id", "one-save",
+            "dataset", "source",
+            "save_as", "copied",
+            "program", new ProgramText("p.dl", ".decl s(x: number) .output s s(x) :- edge(x)."));
+    String id = nodes.post(0, "/api/v1/queries", save, QueryStatus.class).id();
+    nodes.client().await(id, _ -> {});
+    nodes.send(0, nodes.operator(), "DELETE", "/api/v1/queries/" + id, NOTHING);
+    nodes.client().drop("source");
+
+    assertEquals(410, nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", save).status());
+  }
+
   private static DatasetInfo load(String dataset) throws Exception {
     Schema edge = Schema.of(RelationSchema.ofNumbers("edge", "x"));
     LoadApi.Begin begin =

@@ -115,7 +115,8 @@ final class QueryRoutes {
               .from(origin)
               .refuseSubmission(request.caller(), origin.requestId().orElseThrow(), why));
     } catch (Refusal refusal) {
-      throw refusal.kind().isWorthRepeating() ? refusal : failure;
+      // The leader's echo lacks the places in the program. Any other answer is about another copy.
+      throw refusal.kind() == why.kind() ? failure : refusal;
     }
   }
 
