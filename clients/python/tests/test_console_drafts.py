@@ -78,3 +78,19 @@ def test_no_formula_is_downloaded_unasked(browser: Any, plain: Any, tmp_path: Pa
 
     assert download("For a spreadsheet", "copy.spreadsheet.csv") == {'"\'=1+1"', '"\' @a"'}
     assert download("Unchanged", "copy.csv") == {'"=1+1"', '" @a"'}
+
+
+def test_a_download_keeps_odd_names_of_columns(browser: Any, plain: Any, tmp_path: Path) -> None:
+    names = ["#id", "mass, Msun", 'a "b"', "=1+1", "z"]
+    plain.load("odd-names", {"halo": {name: [at] for at, name in enumerate(names)}})
+    browser.sign_in(plain)
+    browser.download_to(tmp_path)
+    browser.go("/datasets/odd-names")
+    browser.click("Download")
+    eventually(lambda: browser.texts(".output .warning") or list(tmp_path.iterdir()))
+    assert list(tmp_path.iterdir()) == []
+
+    browser.click("Unchanged")
+    eventually((tmp_path / "halo.csv").exists)
+    header = (tmp_path / "halo.csv").read_text().splitlines()[0]
+    assert header == '"#id","mass, Msun","a ""b""","=1+1",z'

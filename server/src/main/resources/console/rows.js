@@ -103,12 +103,13 @@ export function rowBrowser(relation, onpick) {
   }
 
   async function csv(writeSymbol) {
-    const pieces = [columns.map((each) => each.name).join(",") + "\n"];
     let hasFormula = false;
     const write = (text) => {
       hasFormula ||= isFormula(text);
       return writeSymbol(text);
     };
+    const heading = (each) => (/^\w+$/.test(each.name) ? each.name : quoted(write(each.name)));
+    const pieces = [columns.map(heading).join(",") + "\n"];
     for await (const rows of ordered ? [ordered] : readAll()) {
       pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns, write)).join("")));
     }
@@ -160,9 +161,10 @@ export function rowBrowser(relation, onpick) {
 
 const isFormula = (text) => /^\s*[=+@-]\s*\S/.test(text) && !Number.isFinite(Number(text));
 
+const quoted = (text) => `"${text.replaceAll('"', '""')}"`;
+
 /** Every symbol is quoted, so that no row is taken for a comment or a blank line. */
 function csvLine(values, columns, writeSymbol) {
-  const field = (value, at) =>
-    columns[at].type === "symbol" ? `"${writeSymbol(value).replaceAll('"', '""')}"` : value;
+  const field = (value, at) => (columns[at].type === "symbol" ? quoted(writeSymbol(value)) : value);
   return values.map(field).join(",") + "\n";
 }
