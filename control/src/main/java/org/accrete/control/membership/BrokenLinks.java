@@ -42,10 +42,16 @@ final class BrokenLinks {
         .filter(link -> backoff.allows(link.atMillis, workingState.millis()));
   }
 
-  /** If either end has died instead, its eviction will start the epoch. */
+  /**
+   * If either end has died instead, its eviction will start the epoch. The break is reported again
+   * and again, and each report makes both ends suspect, so one answer since the break must do.
+   */
   private boolean isAllThatIsWrong(BrokenLink link) {
+    long agoNanos = (workingState.millis() - link.atMillis) * 1_000_000;
     return link.epoch == state.epoch().number()
         && Stream.of(link.from, link.to)
-            .allMatch(end -> state.view().isLive(end) && !detector.isSuspected(end));
+            .allMatch(end ->
+                state.view().isLive(end)
+                    && (!detector.isSuspected(end) || detector.wasHeardWithin(end, agoNanos)));
   }
 }

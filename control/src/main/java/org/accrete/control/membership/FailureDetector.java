@@ -215,6 +215,10 @@ final class FailureDetector {
     return suspects.containsKey(node) || unasked.contains(node);
   }
 
+  boolean wasHeardWithin(NodeId node, long agoNanos) {
+    return wasHeardAfter(node, clock.nanos() - agoNanos);
+  }
+
   /** How long ago the node was last known to be well. */
   long silence(NodeId node) {
     Suspect suspect = suspects.get(node);

@@ -91,6 +91,9 @@ final class LeaderFixture implements Consensus {
 
   boolean refusesAnswerFiles;
 
+  /** What these nodes tell the leader again just before each of its steps. */
+  final Map<NodeId, ControlMessage.Suspicion> repeatedSuspicions = new TreeMap<>();
+
   /** Whether the log commits anything. */
   boolean quorum = true;
 
@@ -367,6 +370,7 @@ final class LeaderFixture implements Consensus {
         tasks.remove().run();
       }
       report();
+      repeatedSuspicions.forEach(leader.membership()::suspicion);
       leader.step();
       sealClusterings();
     }
