@@ -18,4 +18,7 @@ In such a backup, a relation whose input was dropped is read with a note, even i
 **A fix that failed.** To spare that command, a refresh first ran the recipe on the restored inputs, and went on if that gave the stored rows. A tester found that this lost a row which the user had appended and the
 program had also derived at the time. Such a backup has the same rows as one with no append, so no check of its rows can be safe. The fix was undone.
 
+**What could still be done.** Whenever the new result lacks a stored row, the backup with that row appended and the backup without need opposite outcomes, so a refresh must skip. It could go on where the result keeps every stored row.
+That was weighed and not built. The relation would stay in doubt, so every refresh would have to run afresh and compare all rows, where saving it again once ends the doubt. `test_a_save_that_only_grows_is_refreshed` is expected to fail.
+
 **Tests.** `test_origins.py` and `test_histories.py`. On 7143d708, its seed 6 from the folder of format 4 loses the rows at step 12.

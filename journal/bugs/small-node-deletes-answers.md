@@ -9,4 +9,6 @@ gone. By reading, running queries could fail too.
 running queries'. Its log and `cluster status` say why. A member that returns unchanged is always let in, and so is a coordinator
 that becomes the leader. Either can still shrink the budget to the documented limit.
 
+**Since then.** A member that is away still bounds the budget, and an answer that does not fit is [archived](answers-vanish-early.md), so none is deleted within its week.
+
 **Test.** `StateSizeTest.aNodeTooSmallForTheKeptAnswersStaysOutUntilTheyAreDropped`.

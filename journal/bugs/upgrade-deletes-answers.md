@@ -12,4 +12,6 @@ Until then, running queries have up to an eighth of the budget less.
 A tester of that fix still lost a quarter of the answers, with wide outputs or a Greek letter in the program, which are charged up to twice as much. So nothing is now deleted until a query runs or a request needs room.
 That first work can still push out many answers at once: the budget bounds the heap, and the old figures were too low.
 
+**Since then.** An answer that is pushed out is [archived](answers-vanish-early.md), so none is deleted within its week.
+
 **Tests.** `StateSizeTest.aLeaderKeepsTheAnswersThatItFindsALittleOverTheirBudget` and `itKeepsEvenMoreUntilSomebodyNeedsTheRoom`.

@@ -185,6 +185,12 @@ class TestEarlierReleases:
             assert old.refresh(dataset)["refreshed"] == refreshed
             assert stored_rows(old, dataset, "grown") == numbers([1, 2, 3, 99])
 
+    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-appends.md")
+    def test_a_save_that_only_grows_is_refreshed(self, old: Any, kept: Path) -> None:
+        old.restore("growing", kept / "saved-backup")
+        old.load("growing", {"a": {"x": [4]}}, append=True)
+        assert "plain" in old.refresh("growing")["refreshed"]
+
     def test_a_drop_of_snapshots_deletes_only_the_runs_rows(self, old: Any, kept: Path) -> None:
         old.restore("box2", kept / "box-backup")
         with pytest.raises(accrete.InputError, match="whether stellar"):
