@@ -21,6 +21,11 @@ Under a smaller limit, the log can still outgrow its margin while `store/` is fu
 So it mends no small limit, and under a larger one an upgrade would delete answers, to cure a defect that loses nothing. It was not kept.
 
 **A fix of the worse half.** The leader now refuses a program that takes over 16 KiB with its facts, unless most coordinators' limits leave room for twice the catalogue. That deletes nothing.
-On the lone node with `--disk 32M`, programs of 1 MB were refused from before the ninth on, the folder stayed at 27 MiB, and a small query still ran. The log can still outgrow its margin while `store/` is full.
+On the lone node with `--disk 32M`, programs of 1 MB were refused from before the ninth on, the folder stayed at 27 MiB, and a small query still ran.
+
+**A fix of the rest, for as long as it lasted.** Each node now reports when the log has grown so far that only the margin is left. If most coordinators do, the leader refuses queries, loads and refreshes with a 503, which it does not log. They could have stored nothing, and drops still work.
+A log that stands still is compacted sooner, since no new entries would bring that about. A lone node with `--disk 64M` was filled, and then sent 500 programs of 12 KB. Its folder reached 66.5 MiB before, and 60.5 now.
+
+**What remains.** While a snapshot is written, it lies beside the one that it replaces, and must fit in the margin. Only a limit of 64 GiB guarantees that. A minority of coordinators with smaller disks does not stop the others' work, and so can pass its limit too.
 
 **Test.** `LogRoomTest`, `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -80,19 +81,34 @@ public final class DatasetBudget {
       return;
     }
     long neededBytes = 2 * (state.heapBytes() + bytes);
-    List<DiskUsage> disks =
-        state.view().live().stream()
-            .filter(Member::coordinator)
-            .flatMap(member -> replicaTracker.disk(member.id()).stream())
-            .toList();
-    if (2 * disks.stream().filter(disk -> disk.capacityBytes() < neededBytes).count()
-        > disks.size()) {
+    if (holdsOfMostCoordinators(disk -> disk.capacityBytes() < neededBytes)) {
       throw Refusal.failed(
           ("the disks are too small: with this program and its facts, the coordinators' log needs"
                   + " %d MiB more; drop some queries, load the facts into a data set, or give the"
                   + " nodes more --disk")
               .formatted(Math.ceilDiv(neededBytes, 1 << 20)));
     }
+  }
+
+  /**
+   * Refuses new work once the log has only its margin left, which drops and snapshots need. Such
+   * work could store nothing anyway, and this kind of refusal adds nothing to the log.
+   */
+  public void checkLogMayGrow() {
+    if (holdsOfMostCoordinators(DiskUsage::isOverLimit)) {
+      throw Refusal.unavailable(
+          "the disks are full: the tables and the coordinators' log take all that --disk allows;"
+              + " drop some data sets or queries, or give the nodes more --disk");
+    }
+  }
+
+  private boolean holdsOfMostCoordinators(Predicate<DiskUsage> condition) {
+    List<DiskUsage> disks =
+        state.view().live().stream()
+            .filter(Member::coordinator)
+            .flatMap(member -> replicaTracker.disk(member.id()).stream())
+            .toList();
+    return 2 * disks.stream().filter(condition).count() > disks.size();
   }
 
   /** Counts again before it refuses, since something may just have been dropped. */

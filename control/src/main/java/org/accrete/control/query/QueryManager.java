@@ -181,10 +181,12 @@ public final class QueryManager implements ClusteringQueries {
    * memory.
    */
   public void checkRoom(Caller caller) {
+    datasets.budget().checkLogMayGrow();
     budget.checkRoom(caller.analyst(), 0);
   }
 
   public DeferredReply submit(Caller caller, QueryRequest request, IfMatch ifMatch) {
+    datasets.budget().checkLogMayGrow();
     long atMillis = workingState.millis();
     String name = RequestReceipt.name("submit", caller, request.requestId());
     return intake.submit(

@@ -4,9 +4,12 @@ import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Optional;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
 import org.junit.jupiter.api.Test;
@@ -28,5 +31,21 @@ class LogRoomTest extends QueryScenario {
     assertEquals(
         QueryState.COMPLETE,
         finish(submit(ADA, request(".decl a(x: number) .output a a(1)."))).state());
+  }
+
+  @Test
+  void aLogThatHasOnlyItsMarginLeftTakesNothingButDrops() {
+    cluster.disk = new DiskUsage(48 << 20, 0, Optional.empty(), true);
+    cluster.pass(1000);
+    long receipts = cluster.state().count(RequestReceipt.class);
+    LoadRequest load = new LoadRequest("more", "sea", List.of(LeaderFixture.EDGE), false);
+    for (LeaderRequest work :
+        List.of(
+            new LeaderRequest.Submit(ADA, request(REACH)),
+            new LeaderRequest.BeginLoad(ADA, load))) {
+      assertTrue(cluster.refusal(work).message().contains("the disks are full"));
+    }
+    assertEquals(receipts, cluster.state().count(RequestReceipt.class));
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky", Optional.empty()), LeaderReply.Done.class);
   }
 }

@@ -46,6 +46,11 @@ public interface Disk {
   /** How much this node's files take. It never waits for the disk. */
   long usedBytes();
 
+  /** Whether the files take more than the operator's limit leaves them, since the log has grown. */
+  default boolean isOverLimit() {
+    return false;
+  }
+
   /** A number that changes when any program writes to the file. It never waits for the disk. */
   long revision(String name) throws IOException;
 

@@ -9,8 +9,10 @@ import java.util.function.ToLongFunction;
  *
  * @param usedBytes by the node's own files: parts, checkpoints and spills
  * @param refusal why the disk has just refused a write
+ * @param isOverLimit whether the coordinators' log has grown into the margin of {@code --disk}
  */
-public record DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal) {
+public record DiskUsage(
+    long usedBytes, long freeBytes, Optional<String> refusal, boolean isOverLimit) {
   /** Stands for a disk without a limit, and can be summed over any cluster. */
   public static final long UNLIMITED_BYTES = 1L << 50;
 
@@ -18,6 +20,10 @@ public record DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal
 
   private static final double SMALL = 0.75;
   private static final int RESERVE_DIVISOR = 10;
+
+  public DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal) {
+    this(usedBytes, freeBytes, refusal, false);
+  }
 
   /** The most that the node could hold. Queries do not change it, but other programs do. */
   public long capacityBytes() {

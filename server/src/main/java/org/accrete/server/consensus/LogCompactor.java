@@ -16,10 +16,15 @@ final class LogCompactor {
   /** Less is not worth a snapshot, which a follower that is a little behind must then fetch. */
   private static final long LEAST_BYTES = 6 << 20;
 
+  /** A log that has stood still for so many checks is compacted at half that size. */
+  private static final int QUIET_CHECKS = 10;
+
   private final LogFolder folder;
   private final RatisServer server;
   private final Executor executor;
   private CompletableFuture<?> check = CompletableFuture.completedFuture(null);
+  private long seenIndex;
+  private int quietChecks;
   private long checkedAtNanos = System.nanoTime();
 
   LogCompactor(LogFolder folder, RatisServer server, Executor executor) {
@@ -44,7 +49,11 @@ final class LogCompactor {
               .mapToLong(segment -> segment.path().toFile().length())
               .sum();
       long snapshotBytes = server.snapshotFile().map(file -> file.toFile().length()).orElse(0L);
-      if (entryBytes > Math.max(LEAST_BYTES, snapshotBytes) && server.restartGuard().proven()) {
+      // A leader that refuses work for lack of room adds no entries that would bring this about.
+      quietChecks = server.committedIndex() == seenIndex ? quietChecks + 1 : 0;
+      seenIndex = server.committedIndex();
+      long leastBytes = quietChecks > QUIET_CHECKS ? LEAST_BYTES / 2 : LEAST_BYTES;
+      if (entryBytes > Math.max(leastBytes, snapshotBytes) && server.restartGuard().proven()) {
         server.client().takeSnapshot(server.leads());
       }
     } catch (IOException e) {

@@ -119,6 +119,11 @@ public final class MeteredDisk implements Disk {
   }
 
   @Override
+  public boolean isOverLimit() {
+    return disk.isOverLimit();
+  }
+
+  @Override
   public long revision(String name) throws IOException {
     try (var _ = begin(0)) {
       return disk.revision(name);

@@ -117,8 +117,11 @@ public final class DiskMonitor {
     if (flipped || io.nanos() - nextSampleNanos >= 0) {
       nextSampleNanos = io.nanos() + SAMPLE_NANOS;
       long free = refusal.filter(Refusal::despiteRoom).isPresent() ? 0 : freeBytes();
-      if (flipped || Math.abs(free - usage.freeBytes()) > usage.freeBytes() / PRECISION) {
-        usage = new DiskUsage(disk.usedBytes(), free, refusal.map(Refusal::reason));
+      boolean isOverLimit = disk.isOverLimit();
+      if (flipped
+          || isOverLimit != usage.isOverLimit()
+          || Math.abs(free - usage.freeBytes()) > usage.freeBytes() / PRECISION) {
+        usage = new DiskUsage(disk.usedBytes(), free, refusal.map(Refusal::reason), isOverLimit);
       }
     }
     return usage;

@@ -208,6 +208,11 @@ public final class FileDisk implements Disk {
     return Math.min(usableBytes() - reserveBytes, limitBytes.getAsLong() - takenBytes());
   }
 
+  @Override
+  public boolean isOverLimit() {
+    return takenBytes() > limitBytes.getAsLong();
+  }
+
   /** Deleted files count for as long as they are mapped. */
   @Override
   public long usedBytes() {
