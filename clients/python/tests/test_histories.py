@@ -35,6 +35,9 @@ STARTS = {
     "origins-6": ("two", TWO),
 }
 
+#: In these, release 0.2.0 loses rows to a refresh after a restore, and to a change of snapshots.
+FORMER_LOSSES = [(6, "format-4"), (100, "format-4")]
+
 STEPS = {
     "load": 7,
     "append": 16,
@@ -56,7 +59,7 @@ def repartition(history: History, node: StoredNode) -> None:
     eventually(lambda: history.cluster.status()["partitions"] != before)
 
 
-@pytest.mark.parametrize("seed, archive", enumerate(STARTS, FIRST_SEED))
+@pytest.mark.parametrize("seed, archive", [*enumerate(STARTS, FIRST_SEED), *FORMER_LOSSES])
 def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Path) -> None:
     write_simulation(tmp_path / "run")
     with stored_node(archive, tmp_path) as node:

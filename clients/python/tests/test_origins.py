@@ -185,7 +185,9 @@ class TestEarlierReleases:
             assert old.refresh(dataset)["refreshed"] == refreshed
             assert stored_rows(old, dataset, "grown") == numbers([1, 2, 3, 99])
 
-    @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-appends.md")
+    @pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/bugs/restore-forgets-appends.md"
+    )
     def test_a_save_that_only_grows_is_refreshed(self, old: Any, kept: Path) -> None:
         old.restore("growing", kept / "saved-backup")
         old.load("growing", {"a": {"x": [4]}}, append=True)
