@@ -37,15 +37,15 @@ final class DirtyBitmap implements AutoCloseable {
     any = true;
   }
 
-  /** Marks exactly those of the first {@code facts} facts that pass the test. */
-  void markWhere(int facts, IntPredicate test) {
-    bits.reserve(Math.ceilDiv(facts, Long.SIZE));
-    for (int first = 0; first < facts; first += Long.SIZE) {
+  /** Marks exactly those facts of a range for which there is a 0. It starts at a multiple of 64. */
+  void markUnless(int from, int count, long[] onesAndZeros) {
+    bits.reserve(Math.ceilDiv(from + count, Long.SIZE));
+    for (int first = 0; first < count; first += Long.SIZE) {
       long word = 0;
-      for (int fact = first; fact < Math.min(facts, first + Long.SIZE); fact++) {
-        word |= (test.test(fact) ? 1L : 0) << fact;
+      for (int i = first, end = Math.min(count, first + Long.SIZE); i < end; i++) {
+        word |= (1 - onesAndZeros[i]) << i;
       }
-      bits.set(first >>> 6, word);
+      bits.set((from + first) >>> 6, word);
       any |= word != 0;
     }
   }
@@ -68,15 +68,17 @@ final class DirtyBitmap implements AutoCloseable {
   int take(int[] facts) {
     int count = 0;
     while (next < end && count < facts.length) {
-      long word = bits.get(next >>> 6);
-      long ahead = word >>> next;
-      if (ahead == 0) {
-        next = (next | 63) + 1;
-      } else {
-        next += Long.numberOfTrailingZeros(ahead);
-        bits.set(next >>> 6, word & ~(1L << next));
-        facts[count++] = next++;
+      int index = next >>> 6;
+      long word = bits.get(index);
+      long ahead = word & -1L << next;
+      long kept = word ^ ahead;
+      for (; ahead != 0 && count < facts.length; ahead &= ahead - 1) {
+        facts[count++] = index << 6 | Long.numberOfTrailingZeros(ahead);
       }
+      if (word != (kept | ahead)) {
+        bits.set(index, kept | ahead);
+      }
+      next = ahead == 0 ? (next | 63) + 1 : facts[count - 1] + 1;
     }
     return count;
   }

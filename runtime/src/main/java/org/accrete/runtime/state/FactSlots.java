@@ -295,7 +295,7 @@ final class FactSlots implements AutoCloseable {
     return lastAge;
   }
 
-  /** Gives 1 for each dense slot of a range that is free, and otherwise 0. */
+  /** Gives 1 for each slot of a range that is free, and otherwise 0. */
   void markFree(int fromSlot, int count, long[] out) {
     if (cache != null) {
       cache.writeBack(fromSlot, fromSlot + count);

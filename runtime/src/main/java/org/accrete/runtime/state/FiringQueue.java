@@ -185,9 +185,21 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
   }
 
-  /** A stamp as checkpoints hold it. The marks become small negative numbers, which pack well. */
-  static long toSaved(int stamp) {
-    return Integer.rotateLeft(stamp, 1);
+  /** Stamps as checkpoints hold them. The marks become small negative numbers, which pack well. */
+  void save(int[] some, int count, long[] saved) {
+    facts.gatherStamps(some, count, saved);
+    for (int i = 0; i < count; i++) {
+      saved[i] = Integer.rotateLeft((int) saved[i], 1);
+    }
+  }
+
+  /** As {@link #restore} for facts that all differ, with their values. Overwrites the stamps. */
+  void restoreEach(int[] some, long[] values, long[] saved, int count) {
+    for (int i = 0; i < count; i++) {
+      saved[i] = Integer.rotateRight((int) saved[i], 1);
+    }
+    facts.setEach(some, values, saved, count);
+    noteRestoredStamps();
   }
 
   /** Sets a stamp from a checkpoint. A {@link #rewind} must follow before anything fires. */
@@ -370,8 +382,15 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       int places = Math.min(listed.length, facts.places() - rewoundPlaces);
       int count = facts.list(rewoundPlaces, places, listed);
       synchronized (facts) {
+        facts.gatherStamps(listed, count, scratch.values);
         for (int i = 0; i < count; i++) {
-          undone += rewindFact(listed[i], point, ahead) ? 1 : 0;
+          int stamp = (int) scratch.values[i];
+          int generation = stamp & ~FOR_RESTORED;
+          if (generation <= point) {
+            latest = Math.max(latest, generation);
+          } else {
+            undone += rewindFact(listed[i], stamp, ahead) ? 1 : 0;
+          }
         }
       }
       rewoundPlaces += places;
@@ -390,13 +409,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   /** Says whether that undid a firing. */
-  private boolean rewindFact(int fact, int point, int ahead) {
-    int stamp = facts.stamp(fact);
+  private boolean rewindFact(int fact, int stamp, int ahead) {
     int generation = stamp & ~FOR_RESTORED;
-    if (generation <= point) {
-      latest = Math.max(latest, generation);
-      return false;
-    }
     int mark = generation <= ahead ? TO_SWEEP : PENDING | stamp;
     if (mark == PENDING) {
       queue.add(byAge ? facts.age(fact) : rank(fact), fact);

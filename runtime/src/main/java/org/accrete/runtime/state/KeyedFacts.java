@@ -225,6 +225,25 @@ final class KeyedFacts implements AutoCloseable {
     }
   }
 
+  void gatherStamps(int[] facts, int count, long[] out) {
+    SlotVector at = scratch.located;
+    locate(facts, count, false).ifPresent(arrays -> arrays.gatherStamps(at, count, out));
+    for (int stray = 0; stray < at.strayCount; stray++) {
+      out[at.strays[stray]] = stamp(facts[at.strays[stray]]);
+    }
+  }
+
+  /** Gives stamped facts that all differ their values and stamps, and marks none as changed. */
+  void setEach(int[] facts, long[] values, long[] stamps, int count) {
+    SlotVector at = scratch.located;
+    locate(facts, count, true).ifPresent(arrays -> arrays.replace(at, count, values, stamps));
+    for (int stray = 0; stray < at.strayCount; stray++) {
+      int i = at.strays[stray];
+      setValue(facts[i], values[i]);
+      setStamp(facts[i], (int) stamps[i]);
+    }
+  }
+
   /** As {@link FactSlots#locate}, into the scratch. With no slots, all the facts are strays. */
   private Optional<SlotArrays> locate(int[] facts, int count, boolean forWriting) {
     if (slots.capacity() > 0) {
@@ -383,7 +402,12 @@ final class KeyedFacts implements AutoCloseable {
 
   private void markAllSlots() {
     tracksChanges = true;
-    dirtySlots.markWhere(slots.capacity(), slots::isUsed);
+    long[] isFree = new long[Math.min(slots.capacity(), RowList.BLOCK_ROWS)];
+    for (int from = 0; from < slots.capacity(); from += isFree.length) {
+      int count = Math.min(isFree.length, slots.capacity() - from);
+      slots.markFree(from, count, isFree);
+      dirtySlots.markUnless(from, count, isFree);
+    }
   }
 
   /** Starts a pass over at least the facts that have changed so far, and are in no image. */

@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,8 +96,10 @@ abstract non-sealed class KeyedStore implements StoreState {
       facts.gather(column, changed, count, scratch.values);
       scratch.packValues(out, savedTypes.get(column), count);
     }
-    for (int i = 0; i < count; i++) {
-      scratch.values[i] = fires ? FiringQueue.toSaved(facts.stamp(changed[i])) : 0;
+    if (fires) {
+      firingQueue.save(changed, count, scratch.values);
+    } else {
+      Arrays.fill(scratch.values, 0, count, 0);
     }
     scratch.packValues(out, Type.NUMBER, count);
     return true;
@@ -164,7 +167,12 @@ abstract non-sealed class KeyedStore implements StoreState {
       stampColumn = facts.width();
       facts.findOrAdd(columns, count, found);
     }
-    for (int i = 0; facts.keyWidth() < facts.width() && i < count; i++) {
+    boolean hasValues = facts.keyWidth() < facts.width();
+    if (hasValues && fires) {
+      firingQueue.restoreEach(found, columns[stampColumn - 1], columns[stampColumn], count);
+      return;
+    }
+    for (int i = 0; hasValues && i < count; i++) {
       facts.setValue(found[i], columns[stampColumn - 1][i]);
     }
     for (int i = 0; fires && i < count; i++) {

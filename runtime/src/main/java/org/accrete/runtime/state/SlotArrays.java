@@ -44,12 +44,25 @@ final class SlotArrays implements AutoCloseable {
     }
   }
 
+  void gatherStamps(SlotVector at, int count, long[] out) {
+    slots.gather(at.slots, count, out);
+    for (int i = 0; i < count; i++) {
+      out[i] >>= Integer.SIZE;
+    }
+  }
+
   /** Gives the slots these values, and all the same stamp. */
   void replace(SlotVector at, int count, long[] values, int stamp) {
+    Arrays.fill(at.words, 0, count, stamp);
+    replace(at, count, values, at.words);
+  }
+
+  /** Gives the slots these values and stamps. */
+  void replace(SlotVector at, int count, long[] values, long[] stamps) {
     long[] words = at.words;
     long highBits = 0;
     for (int i = 0; i < count; i++) {
-      words[i] = (long) stamp << Integer.SIZE | (values[i] & 0xFFFFFFFFL);
+      words[i] = stamps[i] << Integer.SIZE | (values[i] & 0xFFFFFFFFL);
       highBits |= values[i] ^ (int) values[i];
     }
     for (int i = 0; (wide || highBits != 0) && i < count; i++) {
@@ -146,19 +159,14 @@ final class SlotArrays implements AutoCloseable {
    */
   int listUsed(int fromSlot, int toSlot, int[] out, int start) {
     int end = start;
-    if (slots.isSpilled() && fromSlot < toSlot) {
-      // This verifies each line once, and not for each slot.
+    if (fromSlot < toSlot) {
+      // If they have spilled, this verifies each line once, and not for each slot.
       long[] words = new long[toSlot - fromSlot];
       slots.read(fromSlot, words.length, words, 0);
       for (int i = 0; i < words.length; i++) {
         out[end] = fromSlot + i;
         end += hasStamp(words[i]);
       }
-      return end;
-    }
-    for (int slot = fromSlot; slot < toSlot; slot++) {
-      out[end] = slot;
-      end += hasStamp(slots.get(slot));
     }
     return end;
   }
