@@ -98,7 +98,17 @@ final class CheckpointPolicy {
         generations(takeover.rebuildNanos()) + cost > MOST_LOST
             || exposed > MOST_LOST
             || recoveries > (isOnePass || sweeps ? MOST_RECOMPUTATIONS : 0)
-            || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
+            || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age)
+            || (age > YOUNG_PASS && isSureToNeedThem(progress, age));
+  }
+
+  /**
+   * Waiting would then save nothing. It would only add to the first checkpoint, which may take as
+   * long to sort and write as its rows took to come.
+   */
+  private boolean isSureToNeedThem(Progress progress, double age) {
+    double left = timeLeft(progress, age);
+    return Double.isFinite(left) && age + left > 2 * MOST_LOST;
   }
 
   /** What a loss would cost for each unit of the stage's age: at most two. */

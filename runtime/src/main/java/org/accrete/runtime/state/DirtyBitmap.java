@@ -1,6 +1,5 @@
 package org.accrete.runtime.state;
 
-import java.util.function.IntPredicate;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 

@@ -111,6 +111,13 @@ class CheckpointPolicyTest {
   }
 
   @Test
+  void aPassThatWillTakeMinutesIsSavedWhileItsFirstCheckpointIsSmall() {
+    assertFalse(checkpoints(7, SHARED, WORKERS, INPUT_ROWS * 9 / 10));
+    assertTrue(checkpoints(9, SHARED, WORKERS, INPUT_ROWS * 9 / 10));
+    assertFalse(checkpoints(9, SHARED, WORKERS, INPUT_ROWS * 8 / 10));
+  }
+
+  @Test
   void aPassThatIsNearlyDoneWaitsOnlyUpToTheLimit() {
     assertFalse(checkpoints(29, SHARED, WORKERS, 1));
     assertTrue(checkpoints(31, SHARED, WORKERS, 0));
