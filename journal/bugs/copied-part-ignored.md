@@ -11,6 +11,6 @@ takes no file of the user's, and nor do those that Python's `trees` and `main_br
 
 We did not let every name find a local file. The tutorial has its reader write `progenitors.dl`, which would then have changed the meaning of `.include "progenitors"` in silence.
 
-**Cost.** Python sends all of a `parts` folder with a program that includes a part.
+**Cost.** Python sends all of a `parts` folder with a program that includes a part by the library's name for it.
 
 **Tests.** `CopiedLibraryTest`, and `test_a_copy_of_a_part_takes_the_place_of_the_librarys`.

@@ -41,7 +41,7 @@ def with_includes(name, text):
 def _candidates(folder: str, written: str) -> list[str]:
     """A part of the library may include any other, and the user's copy of each comes first."""
     files = [posixpath.join(folder, written)]
-    if written.startswith("parts/"):
+    if written.startswith("parts/") and not Path(files[0]).is_file():
         parts = folder if posixpath.basename(folder) == "parts" else posixpath.join(folder, "parts")
         files += [posixpath.join(parts, each.name) for each in sorted(Path(parts).glob("*.dl"))]
     return [posixpath.normpath(file) for file in files]

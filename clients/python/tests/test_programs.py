@@ -123,6 +123,10 @@ def test_a_copy_of_a_part_takes_the_place_of_the_librarys(cluster, tmp_path, mon
     (tmp_path / "mine.dl").write_text('.include "parts/catalogue"\n?- edited(x).')
     assert cluster.query(tmp_path / "mine.dl")["answer"].tolist() == [(7,)]
 
+    (tmp_path / "parts/unused.dl").write_bytes(b"\xe9")
+    (tmp_path / "mine.dl").write_text('.include "parts/catalogue.dl"\n?- edited(x).')
+    assert cluster.query(tmp_path / "mine.dl")["answer"].tolist() == [(7,)]
+
     monkeypatch.chdir(tmp_path)
     (tmp_path / "descendants.dl").write_text("This is not the library's.")
     (tmp_path / "halo.facts").write_text("1\t-1\t0\t1.0\t1\n")
