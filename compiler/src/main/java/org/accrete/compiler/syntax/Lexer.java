@@ -11,7 +11,7 @@ import org.accrete.core.query.Cancellation;
 
 /** Cuts text into tokens, and drops spaces and comments. */
 public final class Lexer {
-  private static final Pattern BLANK = Pattern.compile("\\s++|//[^\\n]*+");
+  private static final Pattern BLANK = Pattern.compile("\\s++|//[^\\r\\n]*+");
   private static final Pattern WORD = Pattern.compile("choice-domain\\b|[A-Za-z_?][\\w?]*+");
   private static final Pattern NUMERAL =
       Pattern.compile("0x\\p{XDigit}++u?|0b[01]++u?|\\d++(?:u|(\\.\\d++)?([eE][+-]?\\d++)?)");
@@ -74,8 +74,7 @@ public final class Lexer {
       add(Kind.PUNCTUATION, String.valueOf(next), offset + 1);
     } else if (!Character.isLetter(next)
         && (lookingAt(BLANK)
-            || ((offset == 0 || text.charAt(offset - 1) == '\n')
-                && lookingAt(SourceText.LINE_MARKER)))) {
+            || (SourceText.beginsLine(text, offset) && lookingAt(SourceText.LINE_MARKER)))) {
       offset = matcher.end();
     } else if (text.startsWith("/*", offset)) {
       skipComment();

@@ -25,7 +25,7 @@ public final class SourceText {
   public static final String SHELL_ENTRY = "<input>";
 
   static final Pattern LINE_MARKER =
-      Pattern.compile("#(?:line)? (\\d{1,8}) \"([^\"\\n]*+)\"[^\\n]*+");
+      Pattern.compile("#(?:line)? (\\d{1,8}) \"([^\"\\n]*+)\"[^\\r\\n]*+");
 
   /** The file and the line number of the line after a marker. */
   private record Origin(String file, int line) {}
@@ -40,7 +40,7 @@ public final class SourceText {
     this.text = text.startsWith("\uFEFF") ? text.substring(1) : text;
     this.lineStarts =
         IntStream.rangeClosed(0, this.text.length())
-            .filter(offset -> offset == 0 || this.text.charAt(offset - 1) == '\n')
+            .filter(offset -> beginsLine(this.text, offset))
             .toArray();
     origins.put(0, new Origin(name, 1));
     Matcher marker = LINE_MARKER.matcher(this.text);
@@ -51,9 +51,16 @@ public final class SourceText {
     }
   }
 
+  /** A line ends with LF, CRLF or CR. */
+  static boolean beginsLine(String text, int offset) {
+    return offset == 0
+        || text.charAt(offset - 1) == '\n'
+        || (text.charAt(offset - 1) == '\r' && !text.startsWith("\n", offset));
+  }
+
   /** The lines to put before some text so that errors cite it as this line of that file. */
   public static String lineMarker(String file, int line) {
-    return "#line %d \"%s\"\n".formatted(line, file.replaceAll("[\"\\n]", "?"));
+    return "#line %d \"%s\"\n".formatted(line, file.replaceAll("[\"\\r\\n]", "?"));
   }
 
   public String text() {
