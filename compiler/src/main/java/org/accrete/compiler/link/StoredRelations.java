@@ -266,6 +266,17 @@ final class StoredRelations {
     if (!mentioned.containsKey(relation)) {
       throw place.error("the program does not read `" + relation + "`", "name one of its inputs");
     }
+    Location own = located.get(relation);
+    if (own != null && !own.dataset().equals(dataset)) {
+      throw place.error(
+          "this would have no effect, since the program reads `%s` from %s"
+              .formatted(relation, own.dataset()),
+          "take `dataset` out of its `.input`");
+    } else if (derived.contains(relation) && !inputs.contains(relation)) {
+      throw place.error(
+          "this would have no effect, since the program derives `" + relation + "`",
+          "give it an `.input` if the stored rows are to be added");
+    }
     if (!options.datasets().contains(dataset)
         || schema(new Location(dataset, relation)).isEmpty()) {
       throw place.error(

@@ -306,6 +306,39 @@ final class LinkerTest {
     return new LinkOptions(Map.of(), List.of(), Set.of(), List.of(names), use);
   }
 
+  @Test
+  void aUseThatCouldHaveNoEffectIsRefused() {
+    String located = ".input halo(dataset=\"sky\") .output halo";
+    String derived = ".decl halo(id: number) halo(1). .output halo";
+    for (String text : List.of(located, derived)) {
+      String message = refusal(text, using("run-2"));
+      assertTrue(message.contains("halo=run-2") && message.contains("no effect"), message);
+    }
+    assertEquals(2, compile(located, using("sky")).relation("halo").arity());
+  }
+
+  @Test
+  void aLineMayEndWithACarriageReturn() {
+    for (String end : List.of("\n", "\r\n", "\r")) {
+      String text =
+          String.join(
+              end,
+              ".include \"row.dl\" // the rows",
+              "row(1). // the first",
+              "#line 7 \"other.dl\"",
+              "",
+              "row(x + 1) :- row(x), x < 3.");
+      Program program = compile(text, LinkOptions.NONE);
+      assertEquals(1, program.facts().size());
+      assertEquals("other.dl:8:1", program.rules().getFirst().position().toString());
+    }
+  }
+
+  private static LinkOptions using(String dataset) {
+    return new LinkOptions(
+        Map.of(), List.of(), Set.of(), List.of("sky", "run-2"), Map.of("halo", dataset));
+  }
+
   private static Program compile(String text, LinkOptions options) {
     IncludedFiles files =
         path -> Optional.ofNullable(path.equals("main.dl") ? text : FILES.get(path));
