@@ -8,7 +8,7 @@ import numpy as np
 
 from .errors import InputError
 
-_COMMENT = r"//[^\n]*(?![^\n])|/\*(?:(?!\*/).)*\*/"
+_COMMENT = r"//[^\r\n]*(?![^\r\n])|/\*(?:(?!\*/).)*\*/"
 
 #: Comments and strings come first, so that an `.include` inside one is passed over.
 _INCLUDE = re.compile(
@@ -27,24 +27,34 @@ class Generated(str):
 def with_includes(name, text):
     """The cluster looks in its library for whatever is not a file here."""
     includes = {}
-    unread = [] if isinstance(text, Generated) else [(name, text)]
+    places = {}
+    unread = [] if isinstance(text, Generated) else [(name, Path(name).parent, text)]
     while unread:
-        includer, source = unread.pop()
+        includer, folder, source = unread.pop()
         for written in filter(None, _INCLUDE.findall(source)):
-            for file in _candidates(posixpath.dirname(includer), written):
-                if file not in includes and Path(file).is_file():
-                    includes[file] = Path(file).read_text(encoding="utf-8")
-                    unread.append((file, includes[file]))
+            for path in _candidates(folder, written):
+                # The cluster knows a file by its path as text, but `..` leaves a link's target.
+                known = posixpath.normpath(posixpath.join(posixpath.dirname(includer), path))
+                file = folder / path if (folder / path).is_file() else Path(known)
+                if not file.is_file():
+                    continue
+                if not places.setdefault(known, file).samefile(file):
+                    raise InputError(
+                        f"{known} could be either {places[known].resolve()} or {file.resolve()}."
+                        " Include one of them by that path."
+                    )
+                if known not in includes:
+                    includes[known] = file.read_text(encoding="utf-8")
+                    unread.append((known, file.parent, includes[known]))
     return {"name": name, "text": text, "includes": includes}
 
 
-def _candidates(folder: str, written: str) -> list[str]:
+def _candidates(folder: Path, written: str) -> list[str]:
     """A part of the library may include any other, and the user's copy of each comes first."""
-    files = [posixpath.join(folder, written)]
-    if written.startswith("parts/") and not Path(files[0]).is_file():
-        parts = folder if posixpath.basename(folder) == "parts" else posixpath.join(folder, "parts")
-        files += [posixpath.join(parts, each.name) for each in sorted(Path(parts).glob("*.dl"))]
-    return [posixpath.normpath(file) for file in files]
+    if not written.startswith("parts/") or (folder / written).is_file():
+        return [written]
+    parts = "" if folder.name == "parts" else "parts/"
+    return [parts + each.name for each in sorted((folder / parts).glob("*.dl"))]
 
 
 def context(dataset=None, params=None, use=None):

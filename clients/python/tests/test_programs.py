@@ -134,3 +134,24 @@ def test_a_copy_of_a_part_takes_the_place_of_the_librarys(cluster, tmp_path, mon
     subprocess.run(command, check=True, timeout=300)
     cluster.load_files("unedited", "forests", folder=tmp_path)
     assert len(cluster.dataset("unedited").main_branches([1])) == 1
+
+
+def test_an_include_goes_up_from_where_a_linked_folder_really_is(cluster, folder, tmp_path):
+    files = {
+        "group/queries/q.dl": '.include "../settings.dl"\n.include "../more.dl"\n?- x = $least.',
+        "group/settings.dl": '.include "more.dl"',
+        "group/more.dl": ".param least: number = 1",
+        "home/settings.dl": ".param least: number = 2",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    (tmp_path / "home/queries").symlink_to("../group/queries")
+    program = tmp_path / "home/queries/q.dl"
+    command = [os.environ["ACCRETE_COMMAND"], "query", program, "-D", "-", "--cluster", folder]
+    printed = subprocess.run(command, capture_output=True, text=True, timeout=300).stdout
+    assert (printed, cluster.query(program)["answer"].tolist()) == ("1\n", [(1,)])
+
+    (tmp_path / "home/both.dl").write_text('.include "settings.dl"\n.include "queries/q.dl"')
+    with pytest.raises(accrete.InputError, match="could be either"):
+        cluster.query(tmp_path / "home/both.dl")

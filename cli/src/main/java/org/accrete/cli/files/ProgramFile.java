@@ -46,7 +46,7 @@ public final class ProgramFile {
   private @Nullable Program program;
 
   public ProgramFile(ProgramText source) {
-    this(source, ProgramFile::contents);
+    this(source, new LocalIncludes());
   }
 
   private ProgramFile(ProgramText source, IncludedFiles files) {

@@ -46,7 +46,7 @@ final class IncludeExpansion {
       return text;
     }
     IncludeExpansion expansion = new IncludeExpansion(files);
-    expansion.included.push(new HashSet<>(Set.of(beside("", name))));
+    expansion.included.push(new HashSet<>(Set.of(expansion.beside("", name))));
     expansion.append(main, Optional.of(name), 0);
     return expansion.expanded.toString();
   }
@@ -139,8 +139,8 @@ final class IncludeExpansion {
             "give the path from the including file's folder, or a name that `accrete rules` lists");
   }
 
-  /** Works on the text alone, so that a client and a server agree whatever their file systems. */
-  private static String beside(String file, String path) {
+  /** A server works on the text alone, so that it agrees with a client on any file system. */
+  private String beside(String file, String path) {
     String whole =
         path.startsWith("/") ? path : file.substring(0, file.lastIndexOf('/') + 1) + path;
     List<String> steps = new ArrayList<>();
@@ -151,6 +151,7 @@ final class IncludeExpansion {
         steps.add(step);
       }
     }
-    return (whole.startsWith("/") ? "/" : "") + String.join("/", steps);
+    String normalised = (whole.startsWith("/") ? "/" : "") + String.join("/", steps);
+    return whole.contains("..") ? files.nameOf(whole, normalised) : normalised;
   }
 }

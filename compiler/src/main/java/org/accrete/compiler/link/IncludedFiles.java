@@ -13,4 +13,9 @@ public interface IncludedFiles {
    * @param path as written, put after the folder in the including file's name, and normalised
    */
   Optional<String> read(String path);
+
+  /** What to read for such a path. It must not be normalised if that would name another file. */
+  default String nameOf(String written, String normalised) {
+    return normalised;
+  }
 }

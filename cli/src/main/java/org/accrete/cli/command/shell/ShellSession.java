@@ -17,6 +17,7 @@ import org.accrete.cli.command.ClientSupplier;
 import org.accrete.cli.command.query.FinishedQuery;
 import org.accrete.cli.command.query.QueryOptions;
 import org.accrete.cli.command.query.RowPreview;
+import org.accrete.cli.files.LocalIncludes;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
@@ -156,7 +157,7 @@ final class ShellSession {
   }
 
   private static List<Statement> statements(String entry) {
-    return Parser.program(new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)));
+    return Parser.program(new SourceText(FILE, Linker.include(FILE, entry, new LocalIncludes())));
   }
 
   /** Every data set, and the tags that are in use. */
