@@ -14,6 +14,9 @@ Now the crash is charged only until the first moment in which nothing is being r
 **A crash in a seal.** In two traced orderings the report was 3 seconds below the client's loss of 36 and 33. The recovery was closed once the undone time had passed again. But the survivors' seals went on beside the repeated pass, and slowed it.
 Now a stage that was sealing is behind until it seals again. That errs on the high side, since those seals are useful work.
 
+**Copying that holds up a seal.** The seal of components waits for every partition's checkpoint, which after a late crash includes the copies for new backups. Only workers with facts to fire reported copying, so ten seconds of that wait were charged as three.
+Seeds 2 and 4 of the drill were then 2 and 1 s short. Now the whole wait is charged. We first suspected the debt for a lost seal, but the crash had come before the seal.
+
 **Still open.** The report is an upper estimate. Copying that serves both a crash and an added node is charged to the crash, since to leave it out would understate the crash.
 
-**Tests.** Seeds 6 and 10 of that drill in `DrillsTest`, `RebalancingTest.aNodeThatIsAddedDuringARecoveryIsNotChargedToTheCrash` and `ReplayProgressTest.aStageThatWasSealingIsBehindUntilItSealsAgain`.
+**Tests.** Seeds 2, 4, 6 and 10 of that drill in `DrillsTest`, `RebalancingTest.aNodeThatIsAddedDuringARecoveryIsNotChargedToTheCrash` and `ReplayProgressTest.aStageThatWasSealingIsBehindUntilItSealsAgain`.

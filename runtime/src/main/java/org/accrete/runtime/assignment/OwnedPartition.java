@@ -330,6 +330,11 @@ public final class OwnedPartition implements AutoCloseable {
     return partition.state() == PartitionState.AT_FIXPOINT;
   }
 
+  /** Whether every seal is waiting for this partition's copy to a backup that a fault made new. */
+  public boolean sealAwaitsCopying() {
+    return awaitsSealing() && awaitsCheckpoints && checkpointSender.isUnprotected();
+  }
+
   /** See {@link PartitionSealer#reopenForWaitingRows}. */
   public boolean reopenForWaitingRows() {
     return sealer.reopenForWaitingRows();

@@ -98,7 +98,9 @@ final class WaveReporter {
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
             status.holdsBatches(),
-            status.pending() > 0 ? counters.copying.percent() : 0,
+            partitions.stream().anyMatch(OwnedPartition::sealAwaitsCopying)
+                ? 100
+                : status.pending() > 0 ? counters.copying.percent() : 0,
             partitions.stream()
                 .flatMap(owned -> owned.partition.spillingStores().stream())
                 .anyMatch(SpillingStore::hasSpilled));
