@@ -8,6 +8,8 @@
 
 **Fix.** A draining node that is down or sick counts as holding every partition that lacks a part, lost or not. It stays in the status until none does. `cluster drain` then waits, or exits 1 if a relation is lost and the node is down.
 
+The leader now also looks again at such nodes. Before, one that died during its drain stayed listed as down for good, as the same tester found.
+
 **Cost.** While data is lost, a dead node cannot be drained until that data is dropped or replaced.
 
 **Test.** `ReplicationTest.aNodeThatIsDownIsNotDrainedWhileItMayHaveTheLastCopy`.

@@ -24,14 +24,6 @@ import org.apache.ratis.util.MD5FileUtil;
  * taken out of use. The layout inside {@code log} is Ratis's.
  */
 record LogFolder(Path root, Path group) {
-  /** Enough to commit the dropping of whatever filled the disk. */
-  private static final int RESERVE_BYTES = 8 << 20;
-
-  private static final int WORKING_BYTES = 2 << 20;
-
-  /** With less than this, a vote might not be written. */
-  private static final int LEAST_BYTES = 64 << 10;
-
   private static final String KEPT = "kept_";
 
   LogFolder(Path root) {
@@ -218,22 +210,8 @@ record LogFolder(Path root, Path group) {
     return !Files.notExists(group());
   }
 
-  boolean isFull() {
-    return hasLessThan(WORKING_BYTES);
-  }
-
-  /** Gives up the reserve if the disk is full, and throws if that leaves no room. */
-  void requireRoom() throws IOException {
-    if (isFull() && !Files.deleteIfExists(reserve()) && hasLessThan(LEAST_BYTES)) {
-      throw new IOException("the disk is full");
-    }
-  }
-
-  /** Sets space aside if there is plenty. */
-  void keepReserve() throws IOException {
-    if (!Files.exists(reserve()) && root.toFile().getUsableSpace() > 4L * RESERVE_BYTES) {
-      Files.write(reserve(), new byte[RESERVE_BYTES]);
-    }
+  LogReserve reserve() {
+    return LogReserve.in(root);
   }
 
   /** Returns where the log now is. Logs that were set aside earlier stay. */
@@ -295,15 +273,6 @@ record LogFolder(Path root, Path group) {
       }
     }
     return true;
-  }
-
-  private Path reserve() {
-    return root.resolve("reserve");
-  }
-
-  private boolean hasLessThan(long bytes) {
-    // Both figures are 0 if the disk cannot be asked.
-    return root.toFile().getUsableSpace() < bytes && root.toFile().getTotalSpace() > 0;
   }
 
   private static Path unusedNameIn(Path folder) throws IOException {

@@ -70,7 +70,7 @@ final class LogRecovery {
    */
   static Outcome run(LogFolder folder, boolean knowsNoOther) throws IOException {
     Files.createDirectories(folder.segments());
-    folder.requireRoom();
+    folder.reserve().requireRoomToOpen();
     undoUnfinishedInstall(folder);
     folder.releaseKeptSegment();
     LogRecovery recovery = new LogRecovery(folder, false);

@@ -66,7 +66,7 @@ final class LogScrubber {
         LOG.warning(damaged.get() + " is damaged; writing a new snapshot of the coordinators' log");
         server.client().takeSnapshot(server.leads());
       }
-      folder.keepReserve();
+      folder.reserve().keep();
     } catch (IOException e) {
       LOG.fine("could not scrub the coordinators' log: " + e);
     } finally {

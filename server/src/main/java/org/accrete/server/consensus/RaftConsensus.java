@@ -327,7 +327,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
       } catch (IOException | RuntimeException e) {
         // Ratis throws unchecked exceptions too, for a full disk or a log that it has closed.
-        String cause = folder.isFull() ? "the disk is full; free some space" : Failures.cause(e);
+        String cause =
+            folder.reserve().isDiskFull() ? "the disk is full; free some space" : Failures.cause(e);
         warnOnce("the coordinators' log in " + folder.root() + " is out of use: " + cause);
         LockSupport.parkNanos(REOPEN_NANOS);
         resting = isUnneeded();
@@ -365,7 +366,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     boolean knowsNoOther =
         !wasCalled && knownCoordinators().stream().allMatch(peers.self()::equals);
     LogRecovery.Outcome found = LogRecovery.run(folder, knowsNoOther);
-    folder.keepReserve();
+    folder.reserve().keep();
     return new RatisServer(folder, found, peers, applied.join());
   }
 
@@ -386,7 +387,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     try {
       while (!closed && !resting && reset.requested().isEmpty()) {
         server.mustBeAlive();
-        folder.requireRoom();
+        folder.reserve().watch();
 
         Voters voters = current.voters();
         scrubber.step(

@@ -258,7 +258,7 @@ final class RatisServer implements AutoCloseable {
     if (vote.first() && peers.hasJoined()) {
       throw new IOException("this cluster has been at work, and must not begin again");
     }
-    folder.requireRoom();
+    folder.reserve().requireRoomToVote();
     return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, vote.first()));
   }
 
