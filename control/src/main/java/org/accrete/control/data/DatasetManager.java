@@ -253,7 +253,7 @@ public final class DatasetManager {
     } else {
       checkAddition(caller, load.dataset(), load.relations(), load.append());
     }
-    unfound.checkAddition(load.dataset(), load.replacesRelations() ? load.relations() : List.of());
+    unfound.checkLoad(load);
     return SimulationRecords.afterLoad(state.find(DatasetEntry.class, load.dataset()), load);
   }
 

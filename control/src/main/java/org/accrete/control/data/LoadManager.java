@@ -273,6 +273,8 @@ public final class LoadManager {
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return failIfBlocksHaveNoRoom(load);
       }
+      // This refusal may pass, so it does not end the load.
+      datasets.unfound().checkLoad(request);
       try {
         store(load, tables);
       } catch (Refusal refusal) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.state.Catalogue;
@@ -47,9 +48,13 @@ public final class UnfoundData {
     return !found.containsAll(sought);
   }
 
+  void checkLoad(LoadRequest load) {
+    checkAddition(load.dataset(), load.replacesRelations() ? load.relations() : List.of());
+  }
+
   /** Refuses an addition to the data set, unless it replaces all that is missing there. */
   void checkAddition(String name, List<RelationSchema> replaced) {
-    if (state.count(LostDecisions.class) == 0) {
+    if (state.count(LostDecisions.class) == 0 || !search()) {
       return;
     }
     List<String> names = replaced.stream().map(RelationSchema::relation).toList();

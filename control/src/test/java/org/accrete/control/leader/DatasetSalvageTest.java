@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Baseline;
@@ -118,6 +119,21 @@ class DatasetSalvageTest extends QueryScenario {
     reportRecord();
     assertFalse(cluster.segmentsOf("sky").contains(heir));
     assertEquals(0, cluster.state().count(LostDecisions.class));
+  }
+
+  @Test
+  void aLoadWaitsWhileANewLeaderHasYetToFindItsDataSet() {
+    cluster.load("sea", 10);
+    recoverWithoutHeir();
+    long load = cluster.beginLoad("sea", true);
+    cluster.putBlock(load, 0, 10);
+    cluster.lacking.addAll(cluster.segmentsOf("sea"));
+    cluster.replaceLeader();
+    LeaderRequest commit = new LeaderRequest.CommitLoad(LeaderFixture.ADA, load, 1);
+    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(commit).kind());
+
+    cluster.lacking.clear();
+    cluster.ask(commit, LeaderReply.Datasets.class);
   }
 
   /** A node reports its files only when they change. */
