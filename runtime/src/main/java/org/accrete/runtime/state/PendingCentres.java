@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * passes each key once, so no loss can make one number stand for two components.
  *
  * <p>Nothing here is checkpointed. Every rewind takes the cursor back to the start, which makes
- * again any offer that was lost, and passes quickly over the keys that have cells.
+ * again any offer that was lost, and passes quickly over the keys that have cells. If all have, it
+ * is done at once.
  *
  * <p>The fewer centres there are, the smaller is the graph that is left, but the more hops the
  * flood takes. So centres are admitted only at a wave which says that the whole cluster is short of
@@ -182,6 +183,10 @@ public final class PendingCentres implements PendingFacts {
   @Override
   public long rewind(int point, int ahead) {
     cursor = 0;
+    if (cells.keysWithCells() == keys) {
+      cursor = keys;
+      cells.setExpectsCentres(false);
+    }
     made = 0;
     nextCell = (long) attempt.getAsInt() * keys;
     chosen = new int[0];

@@ -253,7 +253,26 @@ class IndexedFactsTest {
         TYPES, Merge.MIN, true, index, new ScratchBuffers(memory, symbols, VECTOR));
   }
 
-  /** Has the keys whose second column is even, as its columns 2 and 0. */
+  @Test
+  void aRewindLooksForCentresOnlyIfSomeKeyHasNoCell() {
+    ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, VECTOR);
+    try (FirstValueStore cells =
+        new FirstValueStore(TYPES, Optional.of(index()), (_, _) -> {}, buffers)) {
+      PendingCentres centres = new PendingCentres(cells, 0, 1, () -> 1);
+      cells.setExpectsCentres(true);
+      for (int key = 0; key < INDEXED * INDEXED; key++) {
+        centres.rewind(1, 1);
+        assertEquals(INDEXED * INDEXED, centres.count());
+        cells.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {5}}, 1);
+        cells.settleSomeOffers();
+      }
+      centres.rewind(1, 1);
+      assertEquals(0, centres.count());
+      cells.merge(new long[][] {{0}, {0}, {6}}, 1);
+      assertTrue(cells.hasOffersDue(), "an offer waits for centres that will not come");
+    }
+  }
+
   @Test
   void centresKeepTheirNumbersWhenTheirFiringIsGivenUp() {
     ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, 8);
@@ -274,6 +293,7 @@ class IndexedFactsTest {
     }
   }
 
+  /** Has the keys whose second column is even, as its columns 2 and 0. */
   private IndexKeys index() {
     Memory memory = new NativeMemory();
     Rows rows = new Rows(memory, 3);
