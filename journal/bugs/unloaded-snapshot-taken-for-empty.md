@@ -13,6 +13,9 @@ We did not add the linking programs' check of gaps, since trees and particles th
 
 A tester of the fix found that Python refused the advised `stellar_scale` and `velocity_scale`. The `check` request now lists such an input if rows are supplied for it.
 
+A tester of abf34d95 found that the record also vouched for a `stellar` that the user had loaded, and so for snapshots that were appended later. `mergers` took their haloes to have no stars. Stars do not vanish from a whole box,
+so `parts/measured-snapshots` now also fails for a snapshot with no values after the last that has some. Beside a simulation it does so after the first (`norIsOneThatCameAfterTheMeasurements`). Snapshots before the first cannot be told from ones with no stars yet.
+
 **Cost.** Queries that were answered from partial data now need the snapshots, or those facts. Saved results of these programs also depend on the simulation's `scale`.
 
 **The whole box.** `accretion-histories` and `merger-rates` took a snapshot of `scale` that the trees leave out for an empty one. That gave medians of 0, and rates over too short a fall in redshift. They now pass over a snapshot

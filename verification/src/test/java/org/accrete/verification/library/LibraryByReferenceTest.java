@@ -142,6 +142,43 @@ final class LibraryByReferenceTest extends LibraryAnswers {
     }
   }
 
+  /** The user's own measurements cover fewer snapshots than the simulation has by now. */
+  @ParameterizedTest
+  @CsvSource({"mergers, stellar", "merger-rates, stellar", "infall, velocity"})
+  void norIsOneThatCameAfterTheMeasurements(String name, String quantity) {
+    String record = "Q_scale(0, 0.25). Q_scale(1, 0.5). Q_scale(2, 1). ";
+    Map<String, Boolean> fails =
+        Map.of(
+            "Q(1, 1). Q(2, 1). " + record,
+            true,
+            "Q(1, 1). Q(3, 1). " + record,
+            true,
+            "Q(1, 1). Q(2, 1).",
+            true,
+            "Q(1, 1). Q(2, 1). Q_scale(2, 0). " + record,
+            false,
+            "Q(2, 1). Q_scale(2, 0).",
+            false,
+            "Q(2, 1). Q(3, 1). " + record,
+            false,
+            "Q(1, 1). Q(3, 1).",
+            false);
+    fails.forEach((facts, expected) -> {
+      Program program =
+          Compiler.compile(
+              "p.dl",
+              ".include \"%s\" halo(1, 2, 0, 1, 1). halo(2, 3, 1, 1, 2). halo(3, -1, 2, 1, 3). %s %s"
+                  .formatted(
+                      name,
+                      name.equals("merger-rates")
+                          ? "scale(0, 0.25). scale(1, 0.5). scale(2, 1)."
+                          : "galaxy(3).",
+                      facts.replace("Q", quantity)));
+      Outcome outcome = outcome(program, new RelationRows());
+      assertEquals(expected, outcome instanceof Outcome.EvaluationFails, facts + outcome);
+    });
+  }
+
   @ParameterizedTest
   @CsvSource({"accretion-histories", "merger-rates"})
   void aSnapshotThatTheTreesLeaveOutIsNotTakenToBeEmpty(String name) throws IOException {
