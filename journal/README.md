@@ -157,6 +157,41 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [an HDF5 attribute was read from outside the chosen group](bugs/attribute-outside-its-group.md) | fixed |
+| [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
+| [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |
+| [a relation with the columns `a b` and `a_b` could not be read](bugs/columns-spelled-alike.md) | fixed |
+| [a comment swallowed a program whose lines end with CR](bugs/comment-swallows-a-program.md) | fixed |
+| [an edited copy of a library file was ignored](bugs/copied-part-ignored.md) | fixed |
+| [one node's corrupt file system failed every load](bugs/corrupt-file-system-goes-unnamed.md) | fixed |
+| [a defect that recurred while its query was failed ended the leader](bugs/defect-while-a-query-fails.md) | fixed |
+| [a comma in a column's name shifted the columns of a download](bugs/download-with-an-unquoted-header.md) | fixed |
+| [a drain called a node safe to stop while it had the last copy](bugs/drain-gives-up-the-last-copy.md) | fixed |
+| [a node served an answer's pages after its query was dropped](bugs/dropped-answer-still-served.md) | fixed |
+| [a galaxy's field was looked up at the snapshot of its infall](bugs/field-joined-on-another-snapshot.md) | fixed |
+| [a long pass had saved nothing after 51 seconds](bugs/first-checkpoint-comes-late.md) | partly fixed |
+| [`init` and `recover` could leave a cluster that cannot start](bugs/first-log-and-key.md) | fixed |
+| [a crash repeated the whole seal of a flood](bugs/flood-repeats-its-seal.md) | fixed |
+| [`.include "../x.dl"` took another file across a link](bugs/include-across-a-link.md) | fixed |
+| [an input that grew and was dropped during a save counted as only dropped](bugs/input-dropped-during-a-save.md) | fixed |
+| [one slow page held up all of a node's small queries](bugs/lookups-wait-for-a-disk.md) | fixed |
+| [after one of three hosts was lost, half-empty disks were "full for you"](bugs/lost-host-fills-a-share.md) | fixed |
+| [queries waited for hung disks beyond a quarter of the nodes](bugs/many-hung-disks.md) | partly fixed |
+| [a merge that had lost a part replaced whole segments](bugs/merge-with-a-lost-part.md) | fixed |
+| [a node that was back stayed idle through a long seal](bugs/node-idle-through-a-seal.md) | fixed |
+| [`--only` emptied an input with `snapshots_of`](bugs/only-empties-recorded-snapshots.md) | fixed |
+| [readers of pages lost their pins, and refused backups kept theirs](bugs/pins-of-pages-and-backups.md) | fixed |
+| [a fetch of rows that no live node had never ended](bugs/reads-refused-for-ever.md) | fixed |
+| [`recover` lost answers that were archived after the log's end](bugs/recover-loses-archived-answers.md) | fixed |
+| [a repeat of a save that had acted was told that it had failed](bugs/repeat-of-a-save-told-that-it-failed.md) | fixed |
+| [another program took the log's reserve, and `drop` failed](bugs/reserve-goes-to-another-program.md) | partly fixed |
+| [a scrape could wait for a leader without a bound](bugs/scrape-without-a-bound.md) | fixed |
+| [a stopped local cluster gave its credentials to another cluster's clients](bugs/stopped-cluster-claims-a-port.md) | partly fixed |
+| [any local file could read the console's token](bugs/token-in-shared-storage.md) | fixed |
+| [`--use` was ignored beside an input that names a data set](bugs/use-without-effect.md) | fixed |
+| [`why` cited a weight that the file did not have](bugs/why-cites-a-default.md) | fixed |
+| [a complete answer was deleted with no fault](bugs/writers-shared-one-open-table.md) | fixed |
+| [a record of clients under about 170 faults](runs/record-of-abf34d95.md) | a record |
 | [an answer waited for good for a third copy that had no room](bugs/answer-waits-for-a-refused-copy.md) | fixed |
 | [archived answers filled a share, and nothing showed their ids](bugs/archived-answers-fill-the-share.md) | partly fixed; what remains has no test |
 | [a true relation with no columns was empty in Arrow](bugs/arrow-loses-an-empty-row.md) | fixed |
