@@ -248,11 +248,12 @@ public final class OwnedPartition implements AutoCloseable {
       checkpointSender.setColdReplicas(
           latest.epoch(), replicas.cold(), context.scheduler().nanos());
     }
+    boolean afterFault = latest.epoch() > latest.order.rewinds().getFirst().epoch();
+    if (afterFault) {
+      writer.publisher().sendWholeParts();
+    }
     checkpointSender.setFurtherBackupsAwaited(replicas.movesSoon());
-    checkpointSender.setBackups(
-        latest.epoch(),
-        replicas.backups(),
-        latest.epoch() > latest.order.rewinds().getFirst().epoch());
+    checkpointSender.setBackups(latest.epoch(), replicas.backups(), afterFault);
   }
 
   public boolean isRestored() {

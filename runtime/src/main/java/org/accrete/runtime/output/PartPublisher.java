@@ -40,6 +40,7 @@ public final class PartPublisher implements AutoCloseable {
   private final int fewRows;
   private final List<Part> lostParts;
   private volatile boolean closed;
+  private volatile boolean backupsMerge = true;
 
   /**
    * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
@@ -52,6 +53,15 @@ public final class PartPublisher implements AutoCloseable {
     this.queue = queue;
     this.fewRows = fewRows;
     this.lostParts = lostParts;
+  }
+
+  /**
+   * From now on, backups are sent the parts that they would have merged from their own runs. After
+   * a fault a few nodes are the backups of most partitions, and the stage would wait for their
+   * merges.
+   */
+  public void sendWholeParts() {
+    backupsMerge = false;
   }
 
   void discard(Part run) {
@@ -138,7 +148,9 @@ public final class PartPublisher implements AutoCloseable {
         throw new IllegalStateException(part + " differs from the part that was lost");
       }
       CompletableFuture<DurablePart> stored =
-          TemporaryRuns.contains(part) ? draft.keepLocally(part) : draft.publish(part, mergedFrom);
+          TemporaryRuns.contains(part)
+              ? draft.keepLocally(part)
+              : draft.publish(part, backupsMerge ? mergedFrom : List.of());
       return new Upload(
           part, stored.thenApply(durable -> new WrittenTable(List.of(durable), run.statistics())));
     }

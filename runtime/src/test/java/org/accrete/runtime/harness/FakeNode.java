@@ -169,6 +169,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
       public CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom) {
         MemorySegment bytes = whole(part);
         disk.runs.put(part, bytes);
+        cluster.tables.partsOfferedAsRuns += mergedFrom.isEmpty() ? 0 : 1;
         return FakeNode.this.publish(part, bytes);
       }
 

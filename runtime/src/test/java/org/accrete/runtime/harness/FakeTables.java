@@ -35,6 +35,9 @@ final class FakeTables {
   private final Map<Integer, Integer> builds = new HashMap<>();
   private long nextTable = 1;
 
+  /** Their backups were to merge them themselves. */
+  int partsOfferedAsRuns;
+
   /** Gives the first of so many new tables' ids. */
   long reserve(int count) {
     nextTable += count;

@@ -155,11 +155,16 @@ final class LongSealTest {
   private void holdSealOfOldStage() {
     cluster.inTransit.hold("parts " + Names.partition(0));
     cluster.coordinators.setSuspended(true);
-    for (int second = 0; second < 40; second++) {
+    runInSeconds(40);
+    cluster.coordinators.setSuspended(false);
+  }
+
+  /** Each step takes a second. */
+  private void runInSeconds(int steps) {
+    for (int step = 0; step < steps; step++) {
       cluster.delay(SECOND);
       cluster.tick();
     }
-    cluster.coordinators.setSuspended(false);
   }
 
   private void crashAndSealAgain(int node) {
@@ -220,6 +225,34 @@ final class LongSealTest {
           cluster.inTransit.release("parts " + Names.partition(0));
         });
     assertEquals(10, cluster.tables.buildsOf(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupsMergeTheirOwnPartsOnlyUntilAFault(boolean crashes) {
+    cluster = UnsavedWorkTest.cluster(3, 64);
+    run(
+        """
+        .pragma "disable-passes" "inline-relations"
+        .decl row(a: number, b: number)
+        row(x * 7919 % 1000003, x) :- x = range(0, 100000).
+        .decl back(x: number) .output back
+        back(7919). back(a) :- back(b), row(a, b).
+        """,
+        () -> {
+          if (!wasTroubled) {
+            wasTroubled = true;
+            await(seen -> seen.rowsByStore().stream().anyMatch(rows -> rows > 20_000));
+            // The rows so far reach the backups as runs.
+            holdSealOfOldStage();
+            if (crashes) {
+              cluster.crash(Names.node(1));
+            }
+            cluster.inTransit.release("parts " + Names.partition(0));
+          }
+        });
+    assertTrue(wasTroubled);
+    assertEquals(crashes, cluster.tables.partsOfferedAsRuns == 0);
   }
 
   @Test
