@@ -17,6 +17,9 @@ It serves any program of that shape, so also longest paths round a positive cycl
 
 Our first search never ended, because its proof was a later stratum than its marks.
 
+**A bug of that fix.** A tester of `199d7865` killed the leader under a sound recursion, which then started again and lost 108 s. The new leader counted the stage's time from its own start, and so believed that the keys had all come at once.
+It now takes the stage to have grown until it took over. `EndlessCyclesTest.aNewLeaderDoesNotTakeItsOwnStartForTheStages` shows it.
+
 **Cost.** None for graphs with no weight of the improving sign. A sound query that looks suspect starts again after the search, which may take twice as long as the recursion had, or ten seconds.
 A graph that was built to look so took 11.8 s in place of 1.3. A false proof needs two facts with the same hash of 64 bits.
 

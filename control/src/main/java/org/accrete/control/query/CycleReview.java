@@ -54,7 +54,7 @@ final class CycleReview {
   private long watchedStage = -1;
   private long lookedAtMillis;
 
-  /** Both leave out the time in which the stage was suspended or recovering. */
+  /** Both leave out the time in which this leader saw the stage suspended or recovering. */
   private long ageMillis;
 
   private long grewAtMillis;
@@ -92,8 +92,9 @@ final class CycleReview {
     if (stage.id() != watchedStage) {
       watchedStage = stage.id();
       lookedAtMillis = nowMillis;
-      ageMillis = 0;
-      grewAtMillis = 0;
+      // A new leader cannot know when the stage last grew, and so takes that to be now.
+      ageMillis = nowMillis - stage.startedAtMillis();
+      grewAtMillis = ageMillis;
       rows = 0;
       suspect = -1;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
@@ -100,6 +101,28 @@ final class EndlessCyclesTest {
             .toList());
   }
 
+  /** It gains keys for the first half of its time, and the leader dies in the second. */
+  @Test
+  void aNewLeaderDoesNotTakeItsOwnStartForTheStages() {
+    String chains =
+        """
+        distance(y, d + w + k) :- distance(x, d), edge(x, y, w), k = range(1, 60).
+        edge(x, x + 1, 1) :- x = range(0, 160).
+        edge(0, x, 5000) :- x = range(80, 161).
+        edge(2, 1, -1).
+        """;
+    QueryReport ended =
+        run(
+            PATHS + chains,
+            100,
+            cluster ->
+                cluster.timeline.after(
+                    9 * SECOND, () -> cluster.machine(cluster.log.leader().orElseThrow()).stop()));
+    assertEquals(QueryState.COMPLETE, ended.state(), ended::reason);
+    assertEquals(1, ended.recoveries().size());
+    assertEquals(List.of(), ended.stages().stream().filter(stage -> !stage.sealed()).toList());
+  }
+
   private static void assertFails(String program, String reason) {
     QueryReport ended = run(program, 2);
     assertEquals(QueryState.FAILED, ended.state());
@@ -107,6 +130,10 @@ final class EndlessCyclesTest {
   }
 
   private static QueryReport run(String program, int hopMillis) {
+    return run(program, hopMillis, _ -> {});
+  }
+
+  private static QueryReport run(String program, int hopMillis, Consumer<SimulatedCluster> faults) {
     DrillSettings settings = DrillSettings.of(3);
     Timeline timeline = new Timeline();
     SeededRandom random = new SeededRandom(1);
@@ -115,6 +142,7 @@ final class EndlessCyclesTest {
             timeline, settings.shape(), LatencyModel.FAST, settings.tuning(), random.fork())) {
       cluster.network.delay(
           frame -> frame.traffic() == Traffic.FACTS ? hopMillis * Timeline.MILLISECOND : 0);
+      faults.accept(cluster);
       cluster.machines.forEach(SimulatedMachine::start);
       SimulatedClient client = new SimulatedClient(cluster, random.fork());
       QueryRequest request =
