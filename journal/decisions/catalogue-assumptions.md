@@ -38,6 +38,6 @@ without them 10.0, 10.4 and 9.7 s.
 | Ties and skipped snapshots | each definition settles them |
 | A halo has one row in `velocity` | [now checked](../bugs/unseen-relatives.md) |
 | `stellar` uses the catalogue's ids | [now checked](../bugs/unseen-relatives.md) |
-| No cycle has a negative total | [now checked by the engine](../bugs/negative-cycle.md) |
+| No cycle has a negative total | not checked: `shortest-paths` and `shortest-routes` then run until they are cancelled or reach a limit, and give no answer. A bound from the sum of the negative weights [was tried](../bugs/negative-cycle.md) |
 
 **Test.** `LibraryAnswers.aSatelliteOfASatelliteFallsInWithItsHost`, and the rows of `broken-assumptions.csv`.

@@ -72,9 +72,6 @@ public final class Planner {
     Worklist worklist = plan.worklist();
     Optional<SavePlanner> save = savePlanner(program, plan, worklist);
     BooleanSupplier goal = goal(plan, worklist, save);
-    if (!CycleSearch.needRequested(plan, worklist)) {
-      return run(program, plan, worklist, goal);
-    }
     // A check reads whole relations, which are far cheaper to have once their deltas are finished.
     if (save.filter(SavePlanner::continues).isPresent() && !goal.getAsBoolean()) {
       return run(program, plan, worklist, goal);

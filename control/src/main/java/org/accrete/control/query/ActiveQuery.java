@@ -9,7 +9,6 @@ import java.util.concurrent.Future;
 import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.SubmissionEntry;
@@ -39,7 +38,6 @@ final class ActiveQuery {
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
   final ExplosionReview explosions = new ExplosionReview();
-  final CycleReview cycles = new CycleReview();
   final HandoverCost handoverCost = new HandoverCost();
   final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();
@@ -129,19 +127,6 @@ final class ActiveQuery {
             "%s, a recursion that may never end. The rule at %s feeds it values that it computes: %s Bound them with a test, or look for a cycle that improves them for ever."
                 .formatted(where, rule.position(), rule.text()))
         .orElse(where + "; raise it, or narrow the query");
-  }
-
-  String reasonOfEndlessCycle(int number) {
-    Rule rule = rule(number).orElseThrow();
-    String relation = rule.head().relation();
-    boolean falls = compiled.resultNow().program().relation(relation).mark() == Relation.Mark.MIN;
-    return "%s: the weights have a %s cycle, so the values of `%s` would %s for ever by the rule %s Correct the weights, or leave out an edge of each such cycle."
-        .formatted(
-            rule.position(),
-            falls ? "negative" : "positive",
-            relation,
-            falls ? "fall" : "rise",
-            rule.text());
   }
 
   /** A rule, by the number that a pipeline gives. */

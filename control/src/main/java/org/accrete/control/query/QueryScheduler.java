@@ -9,15 +9,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.accrete.compiler.ProgramCache;
-import org.accrete.compiler.planner.CycleSearch;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.program.Program;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -230,9 +226,7 @@ final class QueryScheduler {
               + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
     } else if (stage.isPresent()) {
       historyRecorder.observe(run, stage.get());
-      if (!heavyStages.waitsIfHeavy(run, stage.get())
-          && !replanIfSkewed(run, stage.get())
-          && !endIfEndless(run, stage.get())) {
+      if (!heavyStages.waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
         replanIfMisestimated(run, stage.get());
       } else if (run.suspended) {
         queue.add(run);
@@ -294,44 +288,6 @@ final class QueryScheduler {
     return !hubs.isEmpty();
   }
 
-  /** Says whether the stage has ended. As for any new plan, the owner's snapshots come first. */
-  private boolean endIfEndless(ActiveQuery run, RunningStage stage) {
-    Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (progress.isEmpty() || run.compiled.state() != Future.State.SUCCESS) {
-      return false;
-    }
-    SealedWork work = state.get(SealedWork.class, run.id());
-    IntFunction<Future<Boolean>> planner =
-        rule ->
-            stages.isShownToItsOwner(stage)
-                ? CompletableFuture.completedFuture(false)
-                : askPlanner(
-                    run, work, (program, known) -> CycleSearch.applies(program, known, rule));
-    Optional<CycleReview.Decision> decision =
-        run.cycles.advance(stage, progress.get(), work, workingState.millis(), planner);
-    decision.ifPresent(made -> {
-      switch (made) {
-        case CycleReview.Endless(int rule) ->
-            stop(run, QueryState.FAILED, run.reasonOfEndlessCycle(rule));
-        case CycleReview.Replan(Map<String, Long> figures, String reason) -> {
-          workingState.put(work.withObservedRows(figures));
-          stages.abandon(run, reason);
-        }
-      }
-    });
-    return decision.isPresent();
-  }
-
-  private Future<Boolean> askPlanner(
-      ActiveQuery run, SealedWork work, BiPredicate<Program, PlanningContext> question) {
-    CompiledQuery compiled = run.compiled.resultNow();
-    PlanningContext known =
-        planningContext(compiled, run.submission.stored(), work).with(run.submission.saving());
-    return context
-        .planningPool()
-        .submit(run.analyst(), () -> question.test(compiled.program(), known));
-  }
-
   /** Whatever the stage's age or faults, or a crash could leave it in the slower order for good. */
   private void replanIfMisestimated(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
@@ -340,9 +296,17 @@ final class QueryScheduler {
     }
     SealedWork work = state.get(SealedWork.class, run.id());
     Function<Map<String, Long>, Future<Boolean>> planner =
-        rows ->
-            askPlanner(
-                run, work, (program, known) -> Planner.isWorthReplanning(program, known, rows));
+        rows -> {
+          CompiledQuery compiled = run.compiled.resultNow();
+          PlanningContext planningContext =
+              planningContext(compiled, run.submission.stored(), work)
+                  .with(run.submission.saving());
+          return context
+              .planningPool()
+              .submit(
+                  run.analyst(),
+                  () -> Planner.isWorthReplanning(compiled.program(), planningContext, rows));
+        };
     // Snapshots stand still until the new plan ends, which for a recursion may be far off.
     boolean isWatched = stages.isShownToItsOwner(stage);
     if (!isWatched && run.review.isDue(stage, progress.get(), work, context.thresholds())) {
