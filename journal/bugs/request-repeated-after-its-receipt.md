@@ -14,4 +14,4 @@ They cover the request's text as well as its id. With the id alone, a script tha
 **What remains.** A random id has no date, so finite memory cannot tell every old one from a new one. The smallest cluster remembers about 130,000, and queries that save nothing are forgotten first.
 A request with no id cannot be told from a second one with the same text. Versions still keep both kinds from destroying anything.
 
-**Test.** `SpentRequestsTest` and `ReceiptCompactionTest`.
+**Test.** `SpentRequestsTest` and `ReceiptCompactionTest`, of which `noRequestIsEverForgotten` is expected to fail.

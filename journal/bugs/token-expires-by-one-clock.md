@@ -13,4 +13,4 @@ Two other ways were weighed on paper. The cluster's own clock may leave outages 
 **The cost, and what remains.** While the leader's clock disagrees with the others, a request may wait for their readings, or for a second if one is silent.
 If half of the clocks are wrong, nothing shows which are right. Of two clocks, the later counts.
 
-**Test.** `TokenLifeTest.aTokenExpiresOnTimeThoughOneClockJumps`, and `AuthenticatorTest.aTokenOutlivesAJumpOfItsNodesClock`.
+**Test.** `TokenLifeTest.aTokenExpiresOnTimeThoughOneClockJumps`, and `AuthenticatorTest.aTokenOutlivesAJumpOfItsNodesClock`. `aTokenOutlivesAJumpOfHalfTheClocks` is expected to fail.

@@ -10,6 +10,7 @@ import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SpentRequests;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ReceiptCompactionTest {
@@ -32,6 +33,20 @@ class ReceiptCompactionTest {
             .filter(request -> kept.stream().anyMatch(each -> each.has(request)))
             .toList());
     assertTrue(kept.stream().mapToLong(working.state()::bytesOf).sum() <= 1 << 20);
+  }
+
+  @Test
+  void noRequestIsEverForgotten() {
+    clock.advance(2 * RequestReceipt.KEPT_MILLIS);
+    for (long from = 1; from < 200_000; from += 10_000) {
+      spend("ada", false, from, from + 10_000);
+    }
+    boolean isKnown =
+        working.state().all(SpentRequests.class).stream().anyMatch(each -> each.has(1));
+    ExpectedFailure.of(
+        "bugs/request-repeated-after-its-receipt.md",
+        "a copy would act again",
+        () -> assertTrue(isKnown, "a copy would act again"));
   }
 
   private void spend(String analyst, boolean harmless, long from, long to) {

@@ -14,6 +14,7 @@ import org.accrete.control.api.PolicyChange;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Members;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +44,20 @@ class TokenLifeTest {
 
     cluster.pass(HOUR_MILLIS);
     assertFalse(admits(token));
+  }
+
+  @Test
+  void aTokenOutlivesAJumpOfHalfTheClocks() {
+    Origin token = Origin.of(ADA, 1, Optional.of(date() + HOUR_MILLIS));
+    cluster.wallErrorMillis = 2 * HOUR_MILLIS;
+    for (int peer = 1; peer < 4; peer++) {
+      cluster.peerWallErrorMillis.put(Members.id(peer), peer == 1 ? 2 * HOUR_MILLIS : 0);
+    }
+    cluster.pass(20_000);
+    ExpectedFailure.of(
+        "bugs/token-expires-by-one-clock.md",
+        "it expired early",
+        () -> assertTrue(admits(token), "it expired early"));
   }
 
   @Test
