@@ -20,6 +20,8 @@ A second dump, with 300 rows in each output, showed a relative. Storage keeps ab
 
 **Fix.** A table of under 64 parts has no listing, and larger ones have smaller sets. The files of answers have a budget of their own, which grows with the number of nodes.
 
+The tester's loop now ends in the refusal at query 211, with no exit.
+
 **Cost.** A lone node of 512M refuses queries once answers have about 51,000 files.
 
 **Test.** `ManifestViewTest` and `AnswerFilesTest`.

@@ -7,4 +7,6 @@ While a page kept it waiting on the leader, no small query's outcome arrived fro
 
 **Fix.** Both shortcuts are gone, and the locks that they needed. The loop only hands frames to the two agents. At most 1,024 reads wait, and the senders of further ones ask another holder.
 
+**Cost.** Each round trip wakes two more threads. On four nodes that shared two cores, the median of 160 walks of 100 links went from 64 to 68 ms, which is within the noise. Idle cores were not tried.
+
 **Test.** `RowServerTest`.

@@ -13,7 +13,7 @@ An independent review of `7143d708` listed the clauses that had left [the list o
 | P43 | Small queries end within three minutes of the faults. | Restored. It is the simulator's deadline. |
 | P54 | A new node has its share in about a minute, and a returned one a partition within 100 s. | Restored; see [its bug](../bugs/partitions-return-late.md). |
 | P56, P61 | Eviction at once on a refusal, flapping nodes, and a leader's slow disk. | Restored. `FailureDetectorTest` and `LeaderDiskLagTest` check the first and the last. |
-| P65, P71 | `/metrics` takes 12 s at most, and a load on full disks fails in about 10 s. | **Not restored.** Neither time has been measured again. |
+| P65, P71 | `/metrics` takes 12 s at most, and a load on full disks fails in about 10 s. | Restored. A scrape [now has a deadline](../bugs/scrape-without-a-bound.md), and took 0.7 s in all 12 tries with two of three nodes paused or killed. Three loads on `--disk 32M` failed 4.2 to 4.7 s after the disks were nine tenths full, and `PublishTest` holds the ten seconds. |
 | P5 | What was sealed stays sealed. | Gone by design: a quick table is rebuilt and not copied, within the same minute. |
 | P7 | Snapshots of components show rows early. | Gone by design, with the algorithm that finds cells first. |
 | P10 | `loaded_rows` adds up the loads. | Gone by design: a stored relation is a set. |
