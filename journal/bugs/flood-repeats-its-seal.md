@@ -13,6 +13,6 @@ Their rows waited until every survivor had finished its seal, and then each surv
 
 We did not cancel the survivors' seals instead. A buffer that a seal has taken is gone if the seal fails, and the finished parts would still be lost.
 
-**Cost.** The seal of a long flood begins a few seconds later: three to five in the runs on real processes.
+**Cost.** The seal of a long flood begins up to ten seconds later, which was not timed apart. [The restore](flood-restores-slowly.md) is still slow.
 
 **Tests.** `LongSealTest.crashesKeepTheSealOfALongFlood` and `aFloodThatFindsAnotherFixpointTakesNoPartOfTheFirst`, and `IncrementalCheckpointTest.aRestoredPartitionNamesAFixpointOnlyIfItHasJustThoseRows`.

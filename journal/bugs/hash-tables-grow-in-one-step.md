@@ -12,7 +12,7 @@
 
 ## Rewinds and restores
 
-A rewind also went through the stamps of all of a worker's facts in one step. In [a traced flood](flood-repeats-its-seal.md) on interpreted code, that took five seconds in each new epoch. And the first lookup in a restored store indexed all of its facts.
+A rewind also went through the stamps of all of a worker's facts in one step. In [a traced flood](flood-restores-slowly.md) on interpreted code, that took five seconds in each new epoch. And the first lookup in a restored store indexed all of its facts.
 
 **Fix.** A rewind now looks at about a million stamps in a step. One that has begun is finished before anything else, even if its epoch has ended. Our first version let checkpoints go on meanwhile, and a checkpoint can add facts or renumber them.
 A restore indexes each chunk's facts as it reads them, so a standby also has its index before the handover.

@@ -1,9 +1,53 @@
 # What one crash costs each kind of long stage
 
-**These runs do not show promise 4.** A load, a count in slices, a spilled recursion, a seal and a refresh lost under 45 seconds to each crash. An ordering and a flood lost over a minute. Four runs are missing, for lack of time.
-Every query's answer had the digest of its run without a fault. Of a load, only the count of rows was compared.
+**These runs do not show promise 4.** With a core for each node, one crash cost an ordering at most 42 reported seconds. An index build lost 102 before [a fix](../bugs/backups-merge-after-a-crash.md), and nothing measurable after it.
+A flood lost about 48, which is little slack, and [a second crash in it](../bugs/flood-restores-slowly.md) reported 133. The other five kinds have only [the first runs](#the-first-runs-on-one-shared-core), in which they lost under 45. The early crash of an index build has never been run.
 
-## How they were run
+## With a core for each node
+
+Three nodes of one thread, with 700M each, or 512M for the index build. Each was pinned to a core. The input was loaded at full speed as the data set `edges-ROWS`, and the nodes were then restarted with slowed code.
+`bin/benchmark --cluster DIR --scenarios crashes --loss crash --programs KIND --rows ROWS` made the runs. Those marked * ran the same programs and faults from a script. The query's status was read every two seconds.
+
+- **The code was slowed.** All nodes ran with `-XX:TieredStopAtLevel=1`. The packages `runtime`, `core.table`, `core.columns` and `core.memory` were interpreted. For the floods of 48 million rows, `core.memory` was compiled, and of `runtime` only `state`, `operator`, `exchange`, `output` and `recovery` were not.
+- **The machine was busy, and each figure is of one run.** Without a fault, the same flood took 231 and 271 seconds. Tests also ran on the nodes' cores during a few runs. So differences of under 50 seconds are not certain, and two late crashes missed their stage.
+- **Builds.** Each had the changes up to the commit that is named, but most lacked others' unrelated commits that now lie beneath it.
+- Every query that ended had the digest of its run without a fault, but for the last index build, whose digest was not compared.
+
+| kind, million rows | build | seconds in the stage | crash | the client waited longer | `lost_seconds` |
+| --- | --- | --- | --- | --- | --- |
+| ordering, 20* | `abf34d95` | 66 | middle | 36 | 33 |
+| | | | late | 33 | 30 |
+| ordering, 56* | `abf34d95` | 172 | middle | 12 | 11 |
+| ordering, 64 | `1403cae4` | 257 | early | -14 | 42 |
+| | | | middle | 4 | 28 |
+| | | | late | missed | |
+| flood, 20* | `abf34d95` | 135 | middle | 4 | 40 |
+| flood, 48 | just before `1403cae4` | 231 | middle | **64**, at the fixpoint | **62** |
+| flood, 48 | `1b235b34` | 271 | early | -15, at the fixpoint | 30 |
+| | | | middle | -25 | 51 |
+| | | | late | missed | |
+| | | | in the seal, after the early one | stopped | **133** |
+| flood, 48* | `857b718c` | | 30 s into the seal | about 35, in the seal | **79** |
+| index build, 60 | `60ad9fbb` | 220 | middle | **102** | 42 |
+| | | | late | 36 | 43 |
+| index build, 60* | `5516796e` | | middle | -16 | 13 |
+
+The flood's 48 seconds come from its count of facts: in the 64 seconds after the crash in the middle, it derived what takes it 16 before and afterwards.
+
+### What the traces showed
+
+| kind | cause | state |
+| --- | --- | --- |
+| ordering | [The last checkpoint waited for the seal, and a node that was back stayed idle.](../bugs/node-idle-through-a-seal.md) | fixed |
+| ordering | [The first checkpoint was whole only after 51 seconds.](../bugs/first-checkpoint-comes-late.md) | changed, and the ordering was not run again |
+| ordering | [The report ended before the repeated pass did.](../bugs/copying-is-misreported.md) | fixed |
+| flood | [Every node sealed again.](../bugs/flood-repeats-its-seal.md) | fixed |
+| flood | [Restoring and copying grow with the state.](../bugs/flood-restores-slowly.md) | open |
+| index build | [Two nodes did all the backups' merges.](../bugs/backups-merge-after-a-crash.md) | fixed |
+
+The ordering's losses of 69 and 82 seconds below did not recur with a core for each node, even before the fixes. So we cannot say which of these causes they had.
+
+## The first runs, on one shared core
 
 `bin/benchmark --scenarios crashes --loss crash --nodes 3 --threads 1 --programs KIND`, with 512M or 700M a node. The seal had one partition on each node.
 The victim is killed, and started again after five seconds. It is the leader in the middle of a stage, and another node early and late.
@@ -13,8 +57,6 @@ The victim is killed, and started again after five seconds. It is the leader in 
 - **The machine was busy, and each figure is of one run.** Five runs with a crash were quicker than without, by up to 49 seconds, so no smaller difference is certain.
 
 The slices and the first refresh ran on `b8bc82e3`, and the rest with [the fix to seals](../bugs/crash-repeats-a-seal.md).
-
-## Results
 
 Each cell has the seconds by which the client waited longer, and then `lost_seconds`.
 
@@ -30,10 +72,3 @@ Each cell has the seconds by which the client waited longer, and then `lost_seco
 | seal | 22 | 207 | 37, 33 | 16, 39 | 7, 24 |
 | refresh | 2.5 | 211 | -21, 13 | 43, 23 | 17, 8 |
 | refresh, again | 2.8 | 293 | 10, 16 | 7, 28 | -27, 2 |
-
-## What is left
-
-- **The ordering's losses were not traced.** It handled no rows twice, so the crashes probably fell in its seal. In a traced run of a quarter of the size, the new owners inherited seven of eight parts, and the crash cost 13 seconds, with 21 reported.
-- **A flood that lost its leader reported over a minute both times,** and its stage took 60 and 85 seconds longer. In the second run, rows that were handled again explain only five seconds. This was not traced.
-- **A flood's rewind scans all its slots in one step.** With interpreted stores, that took over ten seconds. In the second early crash, the rows that were handled again come to 42 seconds.
-- **`lost_seconds` was below the client's figure** in some runs, by up to 26 seconds. That is within the noise, and did not recur where a run was repeated. A quiet machine must settle it.

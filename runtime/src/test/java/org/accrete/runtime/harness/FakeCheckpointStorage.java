@@ -23,6 +23,7 @@ final class FakeCheckpointStorage implements CheckpointStorage {
 
   final Map<Part, MemorySegment> runs = new LinkedHashMap<>();
   boolean isFull;
+  int stateChunksRead;
 
   /** As a power cut does. Such a stream takes no more chunks. */
   void loseTheEnds(Random random) {
@@ -65,6 +66,7 @@ final class FakeCheckpointStorage implements CheckpointStorage {
 
       @Override
       public byte[] next() {
+        stateChunksRead += stream.partition() == stream.subject() ? 1 : 0;
         return chunks.get(next++);
       }
     };

@@ -134,6 +134,25 @@ final class LongSealTest {
     });
   }
 
+  @Test
+  void aCrashRestoresNoPartitionWhosePartsAreAllSaved() {
+    sealLongFlood(() -> crashAndSealAgain(1));
+    int chunks = cluster.node(Names.node(2)).disk.stateChunksRead;
+    ExpectedFailure.of(
+        "bugs/flood-restores-slowly.md",
+        "chunks were restored",
+        () -> assertEquals(0, chunks, "chunks were restored"));
+  }
+
+  @Test
+  void aCrashThatUndoesNoSealingIsSoonOver() {
+    long seconds = secondsRedone(TEN_OUTPUTS, 0);
+    ExpectedFailure.of(
+        "bugs/flood-restores-slowly.md",
+        "s were reported",
+        () -> assertTrue(seconds <= 3, seconds + " s were reported"));
+  }
+
   /** The trouble comes when the first flood has been old, and its parts have long been built. */
   private void sealLongFlood(Runnable trouble) {
     thresholds = FLOODED;
