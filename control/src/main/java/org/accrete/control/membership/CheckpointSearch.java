@@ -36,6 +36,9 @@ final class CheckpointSearch {
   private static final int AGE_PER_WAIT = 4;
   private static final long LONGEST_WAIT_MILLIS = 120_000;
 
+  /** Even a young stage waits as long as a node takes to restart, if it has twice that to lose. */
+  private static final long RESTART_MILLIS = 12_000;
+
   /** Until then a search is remembered, or two stages could pull a partition to and fro. */
   private static final long FORGET_MILLIS = 60_000;
 
@@ -84,8 +87,7 @@ final class CheckpointSearch {
     byStage.values().removeIf(old -> now - old.endedAtMillis.orElse(now) > FORGET_MILLIS);
     Search search = byStage.computeIfAbsent(stage.id(), _ -> new Search());
     if (search.byPartition.isEmpty() || search.endedAtMillis.isPresent()) {
-      search.waitUntilMillis =
-          now + Math.min(LONGEST_WAIT_MILLIS, (now - stage.startedAtMillis()) / AGE_PER_WAIT);
+      search.waitUntilMillis = now + waitMillis(now - stage.startedAtMillis());
     }
     Map<Integer, NodeId> moves = new TreeMap<>();
     boolean follows = now < search.waitUntilMillis && isOlderStageSearching(stage);
@@ -111,6 +113,13 @@ final class CheckpointSearch {
     search.endedAtMillis =
         goesOn ? OptionalLong.empty() : OptionalLong.of(search.endedAtMillis.orElse(now));
     return goesOn;
+  }
+
+  private static long waitMillis(long ageMillis) {
+    return Math.clamp(
+        ageMillis / AGE_PER_WAIT,
+        Math.clamp(ageMillis / 2, 0, RESTART_MILLIS),
+        LONGEST_WAIT_MILLIS);
   }
 
   private boolean isOlderStageSearching(RunningStage stage) {
