@@ -1,6 +1,6 @@
 # Putting the weakened fault tests back
 
-An independent review of `7143d708` listed the fault tests that had been eased since `d8849938`. Most are back, and five rows are not. The drills of promise 4 have not had 100 seeds each.
+An independent review of `7143d708` listed the fault tests that had been eased since `d8849938`. All but one are back, or have been replaced by checks as strict. Of the drills of promise 4, 24 have had 100 seeds, and the dearer ones have not.
 
 | what was eased | outcome |
 | --- | --- |
@@ -11,11 +11,13 @@ An independent review of `7143d708` listed the fault tests that had been eased s
 | seven drills counted only repeated titles | They count added stages again, as well. |
 | drills waited longer for a load | Back for loads of up to 60,000 rows. Larger ones get a second for each 100 rows. |
 | `CostPerRowTest`'s guard, `PlannedOrdersTest`'s 300 programs, and the expected failures for zero and the coordinators | Restored earlier. |
-| the components drill leaves out the stages before the crash | Kept, since they end before it. [Its failing seeds pass](../bugs/copying-is-misreported.md). |
-| `MembershipTest` allows an epoch for each stalled node | Kept. A sick node must be relieved, which takes an epoch. |
-| the restart checker counts the twin's stages that derive more | Not restored, for lack of time to run the seeds. |
-| it excuses two versions of a helper | Kept. The log must show that they are different tables, which `PromisesTest` checks. |
-| four planted flaws moved from drills to unit tests | Not tried. |
+| the components drill leaves out the stages before the crash | Back. The report must cover the delay both with those stages and without. That helped to find [an understatement](../bugs/copying-is-misreported.md). |
+| `MembershipTest` allows an epoch for each stalled node | Replaced. A sick node with work must be relieved, which takes an epoch. So the same stalls also strike a drained host, and must then cause none. |
+| the restart checker counts the twin's stages that derive more | Back. A title that is sealed too often by either count is a restart. In mixed seeds 1 to 851 the two counts never disagreed. |
+| it excuses two versions of a helper | Not put back. The old rule still takes seed 379 for a restart, although the log shows two different tables, of which no recovery took either. That seed would pass only because its faults could have taken two hosts. `PromisesTest` shows seven restarts that the exception does not hide. |
+| four planted flaws moved from drills to unit tests | Three are caught by drills again. `DAMAGED_SPILLS_ARE_READ` runs in a process of its own, since it may hang. `INPUTS_OF_UNCOPIED_TABLES_ARE_DELETED` needed a new drill. We found no program whose plan reaches `REBUILT_ROWS_KEEP_THEIR_ORDER_OF_ARRIVAL`, which needs a table with no key. It keeps its unit test, and the new drill catches the same mistake in a table with a key. |
+
+[A third checkpoint](../bugs/two-disks-lost-at-once.md) then spared three drills their hardest case, and two planted flaws went uncaught. Those drills now also run on clusters with two copies.
 
 ## More seeds
 
@@ -26,4 +28,17 @@ An independent review of `7143d708` listed the fault tests that had been eased s
 | `efa06d4b` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS` | 1 to 48 | None. |
 
 `FAULTS_AS_CELLS_ARE_BROADCAST` failed on seeds 7 and 8. In seed 7 its script waited a minute beside a finished query, which it no longer does.
-`CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS` reported over 190 s lost on seed 8, after two crashes and rolled-back checkpoints that explain 130. That was not traced.
+`CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS` reported over 190 s lost on seed 8, after two crashes and rolled-back checkpoints that explain 130. That run was not traced, and later schedules differ. On `4c3c8522` the drill passed 100 seeds. Before the third checkpoint, seed 8 had reported 151 s on a later schedule, which the checker excused.
+
+## A hundred seeds
+
+We counted 64 drills as those of promise 4, and ran the cheapest first, with their limits unchanged. One seed of each takes 13 minutes of a core in all, so 100 of each would take about a day.
+
+| build | drills | seeds | failed |
+| --- | --- | --- | --- |
+| `abf34d95`, with the changes of `238fc9ff` and `3d433c0e` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS`, `BLACKOUT_AFTER_A_LOAD`, `BLACKOUT_AFTER_AN_INDEX`, `BOTH_EMPTIED_AND_ALL_IS_REPORTED`, `CRASH_BEFORE_MANY_SYMBOLS`, `CRASH_IN_A_PROJECTION`, `CRASH_WITH_MANY_SYMBOLS`, `DRAIN_UNDONE`, `EPOCH_WHILE_REDOING`, `FAULT_DURING_A_CHAIN_OF_REBUILDS`, `HOLDERS_BACK_AT_ONCE`, `LONG_RANGE`, `SECOND_CRASH`, `STAGE_GIVEN_UP` | 1 to 100 | [Seed 95 of the first](../bugs/broken-link-waits-for-its-epoch.md), and [seed 47 of the last](../bugs/outage-left-out.md). Both are fixed. |
+| `4c3c8522` | `BOTH_EMPTIED_LATE`, `BOTH_EMPTIED_WITH_DERIVED_EDGES`, `BOTH_HOLDERS_RESTARTED`, `CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS`, `DISCARDED_ROWS`, `HOST_OF_AN_UNCOPIED_INDEX_DESTROYED`, `LEADER_BACK_AT_ONCE`, `OWNER_AND_BACKUP_EMPTIED`, `REPEATED_PAUSES`, `STAGE_GIVEN_UP` | 1 to 100 | None. |
+| `4c3c8522` | `RUN_OF_CRASHES` | 59 | None. |
+| `e95d0589` | `BACKUP_FOLLOWS_ITS_OWNER`, `BLACKOUT`, `BOTH_HOLDERS_RESTARTED_AMONG_QUERIES`, `CRASH_AFTER_HANDOVER`, `HOST_LOST_IN_A_RECURSION`, `HOST_LOST_IN_AN_EXCHANGE`, `INSTANT_RESTART`, `ONE_CRASH`, `RUN_OF_CRASHES_ON_24_NODES`, `RUN_OF_CRASHES_SHORT_OF_MEMORY`, `RUN_OF_CRASHES_WITH_SPILLED_STATE` | 6 to 9 of each | [Seed 2 of the third](../bugs/both-holders-restarted.md), which is fixed. |
+
+The other drills had one or two seeds besides those of `DrillsTest`, or none. No series was repeated on the final code. Two of 2,500 runs in the full series broke a limit, so further seeds would probably find more.
