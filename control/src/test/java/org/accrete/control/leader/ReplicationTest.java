@@ -143,6 +143,7 @@ class ReplicationTest extends QueryScenario {
     cluster.pass(60_000);
     assertEquals(Members.id(3), status().nodes().getLast().id());
     assertTrue(status().nodes().getLast().held() > 0);
+    assertEquals(List.of(0, 0), List.of(status().moving(), status().underReplicated()));
 
     cluster.unavailable.clear();
     cluster.pass(1_000);

@@ -132,17 +132,11 @@ public final class ClusterCommand {
                   ? node + " is drained, and can be stopped."
                   : "The cluster goes on without " + node + ", which can be stopped.");
         }
-        if (status.underReplicated() == 0
-            && !votes
-            && named.stream().anyMatch(each -> each.state() == ClusterStatus.State.DOWN)
-            && !status.lost().isEmpty()) {
+        if (!votes && named.stream().anyMatch(each -> isHeldByLostData(each, status))) {
           throw new CommandFailure(
               CommandFailure.FAILED,
-              "%s is down, and may have the last copies of %s in data set %s. Keep its disk. Start it, or drop what `accrete cluster status` calls lost, and run this again."
-                  .formatted(
-                      node,
-                      status.lost().getFirst().relation(),
-                      status.lost().getFirst().dataset()));
+              "%s is down or sick, and may have the last copies of what is lost. Keep its disk. Bring it back, or drop what is lost, and run this again. The status warns: %s."
+                  .formatted(node, String.join("; ", status.warnings())));
         }
         String rest =
             votes && left == 0
@@ -151,6 +145,17 @@ public final class ClusterCommand {
         terminal().progress("Draining: " + node + " " + rest);
         Thread.sleep(POLL_INTERVAL);
       }
+    }
+
+    /** Once all that can be copied or moved has been, only lost parts keep a node needed. */
+    static boolean isHeldByLostData(ClusterStatus.Member node, ClusterStatus status) {
+      return (node.state() == ClusterStatus.State.DOWN || node.sick() != null)
+          && node.draining()
+          && node.held() > 0
+          && node.partitions() == 0
+          && status.underReplicated() == 0
+          && status.moving() == 0
+          && !status.warnings().isEmpty();
     }
   }
 }
