@@ -54,3 +54,26 @@ def test_a_backup_outlasts_the_repartitioning_of_a_refreshed_relation(tmp_path: 
         time.sleep(8)  # Tables that nothing keeps are deleted by then.
         files = [post("backups/tasks", task=task) for task in plan["tasks"]]
         assert sum(file["rows"] for file in files) == 10_001 + 9_999
+
+
+def test_a_backup_keeps_the_recipe_of_a_tag_that_is_removed(cluster: Any, allowed: Path) -> None:
+    program = ".decl n(x: number) .output n n(%d)."
+    cluster.query(program % 1, save_as="untagged")
+    cluster.tag("untagged", "old")
+    cluster.query(program % 2, save_as="untagged", replace=True)
+    folder = allowed / "backups" / "untagged"
+
+    def post(path: str, **body: object) -> Any:
+        target = {"request_id": "untagged", "folder": str(folder)}
+        return cluster._connection.json("POST", path, {"target": target, **body})
+
+    plan = post("backups", dataset="untagged")
+    assert post("backups", dataset="untagged") == plan
+    files = [post("backups/tasks", task=task) for task in plan["tasks"]]
+    cluster.untag("untagged", "old")
+    time.sleep(1)  # A recipe that nothing names is deleted by then.
+    post("backups/commit", dataset="untagged", relations=plan["relations"], files=files)
+
+    cluster.restore("retagged", folder)
+    assert list(cluster.dataset("retagged@old").rows("n")["x"]) == [1]
+    assert len(list(folder.glob("recipe-*"))) == 2

@@ -148,7 +148,12 @@ public final class BackupFolder implements AutoCloseable {
         schema.relation(), file, rows.get(), bytes, Digest.format(digest.get()));
   }
 
-  /** Writes a recipe, unless another copy of the commit has. */
+  /** A file gets its name only once it is whole. */
+  public boolean hasRecipe(BackupApi.RecipeFile file) {
+    return Files.isRegularFile(inside(file.fileName()), NOFOLLOW_LINKS);
+  }
+
+  /** Writes a recipe, unless another copy of the request has. */
   public void writeRecipe(BackupApi.RecipeFile file, byte[] json) throws IOException {
     if (!isUnderWay()) {
       // A commit writes the manifest before it removes the marker.
@@ -316,7 +321,8 @@ public final class BackupFolder implements AutoCloseable {
 
   private void requireNoOtherFiles() throws IOException {
     try (Stream<Path> files = Files.list(handle.path())) {
-      if (!files.allMatch(file -> file.equals(marker) && isMarker(file))) {
+      if (!files.allMatch(
+          file -> (file.equals(marker) || isOfFirstStep(file)) && isMarker(marker))) {
         throw Refusal.badRequest(name + " is not empty. Choose a new folder, or delete that one.");
       }
     }
@@ -362,6 +368,10 @@ public final class BackupFolder implements AutoCloseable {
       // The node could not have claimed a folder that it cannot list.
       return false;
     }
+  }
+
+  private static boolean isOfFirstStep(Path file) {
+    return String.valueOf(file.getFileName()).matches("recipe-[0-9]+\\.json|\\..*\\.draft");
   }
 
   private static boolean isMarker(Path file) {

@@ -128,6 +128,10 @@ final class BackupRoutes {
     try {
       quota.check(request.caller());
       BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
+      // No pin keeps a recipe, so these are written at once.
+      try (var folder = BackupFolder.open(allowed, begin.target(), request.caller().analyst())) {
+        recipes.write(request, relations, folder);
+      }
     } catch (IOException e) {
       throw cannotWrite(begin.target(), e);
     }

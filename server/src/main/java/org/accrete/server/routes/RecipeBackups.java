@@ -75,11 +75,13 @@ final class RecipeBackups {
     return files;
   }
 
-  /** Writes the files that the plan named. */
+  /** Writes those of the plan's files that are not there yet. */
   void write(RouteRequest request, List<BackupApi.Relation> relations, BackupFolder folder)
       throws IOException {
     for (BackupApi.RecipeFile file : byFile(relations).keySet()) {
-      folder.writeRecipe(file, json(request, file.version(), file.bytes()));
+      if (!folder.hasRecipe(file)) {
+        folder.writeRecipe(file, json(request, file.version(), file.bytes()));
+      }
     }
   }
 
