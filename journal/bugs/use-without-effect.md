@@ -8,6 +8,8 @@
 
 **Fix.** Both are refused, as any other `--use` without effect is. Letting the option win was not chosen, since a relation may have several such inputs, each with its own `relation`.
 
+The first fix compared only the first such input, as a tester found.
+
 **Cost.** A script that passes such an option must leave it out.
 
 **Test.** `LinkerTest.aUseThatCouldHaveNoEffectIsRefused`.

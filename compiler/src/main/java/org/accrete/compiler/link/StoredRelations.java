@@ -52,6 +52,9 @@ final class StoredRelations {
   /** The inputs for which the program itself names a data set. */
   private final Map<String, Location> located = new HashMap<>();
 
+  /** All the data sets that it names for each of them. */
+  private final Map<String, Set<String>> named = new HashMap<>();
+
   StoredRelations(
       List<Statement> program,
       LinkOptions options,
@@ -190,6 +193,7 @@ final class StoredRelations {
       io.options().forEach(option -> given.put(option.key().text(), option.value().text()));
       String dataset = given.get("dataset");
       if (dataset != null) {
+        named.computeIfAbsent(name, _ -> new TreeSet<>()).add(dataset);
         located.putIfAbsent(name, new Location(dataset, given.getOrDefault("relation", name)));
       }
     }
@@ -266,11 +270,14 @@ final class StoredRelations {
     if (!mentioned.containsKey(relation)) {
       throw place.error("the program does not read `" + relation + "`", "name one of its inputs");
     }
-    Location own = located.get(relation);
-    if (own != null && !own.dataset().equals(dataset)) {
+    List<String> others =
+        named.getOrDefault(relation, Set.of()).stream()
+            .filter(each -> !each.equals(dataset))
+            .toList();
+    if (!others.isEmpty()) {
       throw place.error(
           "this would have no effect, since the program reads `%s` from %s"
-              .formatted(relation, own.dataset()),
+              .formatted(relation, String.join(" and ", others)),
           "take `dataset` out of its `.input`");
     } else if (derived.contains(relation) && !inputs.contains(relation)) {
       throw place.error(

@@ -310,7 +310,7 @@ final class LinkerTest {
   void aUseThatCouldHaveNoEffectIsRefused() {
     String located = ".input halo(dataset=\"sky\") .output halo";
     String derived = ".decl halo(id: number) halo(1). .output halo";
-    for (String text : List.of(located, derived)) {
+    for (String text : List.of(located, derived, ".input halo(dataset=\"run-2\") " + located)) {
       String message = refusal(text, using("run-2"));
       assertTrue(message.contains("halo=run-2") && message.contains("no effect"), message);
     }
