@@ -32,28 +32,27 @@ def with_includes(name, text):
     while unread:
         includer, folder, source = unread.pop()
         for written in filter(None, _INCLUDE.findall(source)):
-            for path in _candidates(folder, written):
+            for path in _candidates(includer, folder, written):
                 # The cluster knows a file by its path as text, but `..` leaves a link's target.
                 known = posixpath.normpath(posixpath.join(posixpath.dirname(includer), path))
-                file = folder / path if (folder / path).is_file() else Path(known)
-                if not file.is_file():
-                    continue
-                if not places.setdefault(known, file).samefile(file):
+                file = folder / path if (folder / path).parent.is_dir() else Path(known)
+                file = file.parent.resolve() / file.name
+                if places.setdefault(known, file) != file:
                     raise InputError(
-                        f"{known} could be either {places[known].resolve()} or {file.resolve()}."
+                        f"{known} could be either {places[known]} or {file}."
                         " Include one of them by that path."
                     )
-                if known not in includes:
+                if known not in includes and file.is_file():
                     includes[known] = file.read_text(encoding="utf-8")
                     unread.append((known, file.parent, includes[known]))
     return {"name": name, "text": text, "includes": includes}
 
 
-def _candidates(folder: Path, written: str) -> list[str]:
+def _candidates(includer: str, folder: Path, written: str) -> list[str]:
     """A part of the library may include any other, and the user's copy of each comes first."""
     if not written.startswith("parts/") or (folder / written).is_file():
         return [written]
-    parts = "" if folder.name == "parts" else "parts/"
+    parts = "" if Path(includer).parent.name == "parts" else "parts/"
     return [parts + each.name for each in sorted((folder / parts).glob("*.dl"))]
 
 

@@ -155,3 +155,28 @@ def test_an_include_goes_up_from_where_a_linked_folder_really_is(cluster, folder
     (tmp_path / "home/both.dl").write_text('.include "settings.dl"\n.include "queries/q.dl"')
     with pytest.raises(accrete.InputError, match="could be either"):
         cluster.query(tmp_path / "home/both.dl")
+
+
+@pytest.mark.parametrize("name, printed", [("absent.dl", ""), ("linked.dl", "6\n")])
+def test_only_the_folder_of_an_include_is_resolved(cluster, folder, tmp_path, name, printed):
+    files = {
+        "own/main.dl": f'.include "link/../{name}"',
+        "own/absent.dl": "?- x = 2.",
+        "library/linked.dl": '.include "next.dl"',
+        "library/next.dl": "?- x = 5.",
+        "real/next.dl": "?- x = 6.",
+        "real/inner/unused.dl": "",
+    }
+    for path, text in files.items():
+        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / path).write_text(text)
+    (tmp_path / "own/link").symlink_to("../real/inner")
+    (tmp_path / "real/linked.dl").symlink_to("../library/linked.dl")
+    program = tmp_path / "own/main.dl"
+    command = [os.environ["ACCRETE_COMMAND"], "query", program, "-D", "-", "--cluster", folder]
+    assert subprocess.run(command, capture_output=True, text=True, timeout=300).stdout == printed
+    if printed:
+        assert cluster.query(program)["answer"].tolist() == [(6,)]
+    else:
+        with pytest.raises(accrete.ProgramError, match="cannot include"):
+            cluster.query(program)

@@ -16,12 +16,13 @@ public final class LocalIncludes implements IncludedFiles {
 
   @Override
   public String nameOf(String written, String normalised) {
-    Path file = Path.of(written);
-    Path shorter = Path.of(normalised);
+    Path file = Path.of(written).toAbsolutePath();
+    Path folder = file.resolveSibling(".");
+    Path shorter = Path.of(normalised).resolveSibling(".");
     try {
-      return !Files.exists(file) || (Files.exists(shorter) && Files.isSameFile(file, shorter))
+      return !Files.exists(folder) || (Files.exists(shorter) && Files.isSameFile(folder, shorter))
           ? normalised
-          : file.toRealPath().toString();
+          : folder.toRealPath().resolve(file.getFileName()).toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
