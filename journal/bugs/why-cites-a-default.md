@@ -9,6 +9,8 @@
 **Fix.** `query` now keeps the file's values if they fit the column. If they do not, `UnkeptColumns` recognises the input: it came with the query, no rule reads its last column, and that column holds only the program's default.
 The value is then shown as `_`, and a question about such a row is refused with the reason. We first did only the latter, and a tester of abf34d95 pointed out that the query's provenance has the same rows.
 
-**Cost.** A file with fractions is read twice, and its rows in the provenance still have the default. Facts whose weights really are all 1 are treated alike. A `default` that only `--read` gives no longer lets an unread column hold values of another type.
+Keeping them for every file made a query of 600,000 edges too large, as another tester found. They are now kept only up to the 4,000 values that a query remembers.
 
-**Test.** `test_a_weight_that_the_query_did_not_keep_is_not_cited`.
+**Cost.** Such small files are read twice, and rows with fractions still have the default in the provenance. Facts whose weights really are all 1 are treated alike. A `default` that only `--read` gives no longer lets an unread column hold values of another type.
+
+**Test.** `test_a_weight_that_the_query_did_not_keep_is_not_cited` and `test_weights_that_no_rule_reads_do_not_make_a_query_too_large`.

@@ -136,6 +136,12 @@ def test_a_copy_of_a_part_takes_the_place_of_the_librarys(cluster, tmp_path, mon
     assert len(cluster.dataset("unedited").main_branches([1])) == 1
 
 
+def write_all(folder, files):
+    for name, text in files.items():
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).write_text(text)
+
+
 def test_an_include_goes_up_from_where_a_linked_folder_really_is(cluster, folder, tmp_path):
     files = {
         "group/queries/q.dl": '.include "../settings.dl"\n.include "../more.dl"\n?- x = $least.',
@@ -143,9 +149,7 @@ def test_an_include_goes_up_from_where_a_linked_folder_really_is(cluster, folder
         "group/more.dl": ".param least: number = 1",
         "home/settings.dl": ".param least: number = 2",
     }
-    for name, text in files.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(text)
+    write_all(tmp_path, files)
     (tmp_path / "home/queries").symlink_to("../group/queries")
     program = tmp_path / "home/queries/q.dl"
     command = [os.environ["ACCRETE_COMMAND"], "query", program, "-D", "-", "--cluster", folder]
@@ -167,9 +171,7 @@ def test_only_the_folder_of_an_include_is_resolved(cluster, folder, tmp_path, na
         "real/next.dl": "?- x = 6.",
         "real/inner/unused.dl": "",
     }
-    for path, text in files.items():
-        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / path).write_text(text)
+    write_all(tmp_path, files)
     (tmp_path / "own/link").symlink_to("../real/inner")
     (tmp_path / "real/linked.dl").symlink_to("../library/linked.dl")
     program = tmp_path / "own/main.dl"

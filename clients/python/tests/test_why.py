@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import signal
 import subprocess
 
@@ -181,3 +182,16 @@ def test_a_weight_that_the_query_did_not_keep_is_not_cited(cluster, folder, tmp_
     query = submitted("components", "-F", tmp_path)
     assert "edge(1, 2, 5)  (input)" in run("why", query, "component(2, 1)").stdout
     assert run("why", query, "edge(1, 2, 5)").returncode == 0
+
+
+def test_weights_that_no_rule_reads_do_not_make_a_query_too_large(cluster, folder, tmp_path):
+    bits = random.Random(1).getrandbits
+    rows = "".join(f"{bits(24)}\t{bits(24)}\t{bits(62)}\n" for _ in range(680_000))
+    (tmp_path / "edge.facts").write_text(rows + "-1\t7\t5\n")
+    program = """.decl edge(a: number, b: number, w: number) .input edge(default=1)
+    .decl next(b: number) .output next next(b) :- edge(-1, b, _)."""
+    command = [os.environ["ACCRETE_COMMAND"], "query", "-e", program, "-F", tmp_path, "-D", "-"]
+    ended = subprocess.run(
+        [*command, "--cluster", folder], capture_output=True, text=True, timeout=300
+    )
+    assert ended.stdout == "7\n", ended.stderr

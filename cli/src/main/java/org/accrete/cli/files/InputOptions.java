@@ -7,14 +7,18 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.client.api.QuerySubmission;
 import org.accrete.compiler.program.ColumnUse;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.Invocation;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
@@ -80,15 +84,20 @@ public final class InputOptions {
   }
 
   /**
-   * Reads the rows of a query that keeps them, for {@code why} and its provenance. So it does
-   * without an unread last column only if the files' values do not fit it.
+   * Makes a query that carries the rows. If they are so few that it keeps them, for {@code why} and
+   * its provenance, an unread last column has the files' own values, unless those do not fit it.
    */
-  public <T> T readToKeep(ProgramFile file, Function<List<RowSource>, T> reading) {
+  public QuerySubmission readToKeep(
+      ProgramFile file, Function<List<RowSource>, QuerySubmission> reading) {
+    QuerySubmission lean = reading.apply(open(file));
+    long values =
+        Objects.requireNonNull(lean.blocks()).stream()
+            .mapToLong(block -> RowBlock.valuesIn(block.rows()))
+            .sum();
     try {
-      return reading.apply(openToStore(file));
+      return values > Invocation.MOST_FACT_VALUES ? lean : reading.apply(openToStore(file));
     } catch (InputError _) {
-      // Any other fault in the files is found again.
-      return reading.apply(open(file));
+      return lean;
     }
   }
 

@@ -29,6 +29,9 @@ public record Invocation(
   /** Rises with each release that corrects answers. */
   public static final int REVISION = 1;
 
+  /** A query that was given more keeps only the number of its rows. */
+  public static final int MOST_FACT_VALUES = 4_000;
+
   public static final Invocation NONE =
       new Invocation("", "", List.of(), Map.of(), Map.of(), List.of(), List.of(), Map.of(), 0);
 

@@ -33,7 +33,6 @@ final class Invocations {
   private static final int MOST_SOURCE_CHARACTERS = 8 << 10;
 
   private static final int MOST_FACT_BYTES = 32 << 10;
-  private static final int MOST_FACT_VALUES = 4_000;
 
   private Invocations() {}
 
@@ -105,7 +104,7 @@ final class Invocations {
   /** None if they are many, or if one has a value that a program cannot write. */
   private static List<String> asText(Program program, Map<String, List<byte[]>> facts) {
     List<byte[]> blocks = facts.values().stream().flatMap(List::stream).toList();
-    if (blocks.stream().mapToLong(RowBlock::valuesIn).sum() > MOST_FACT_VALUES
+    if (blocks.stream().mapToLong(RowBlock::valuesIn).sum() > Invocation.MOST_FACT_VALUES
         || blocks.stream().mapToLong(block -> block.length).sum() > MOST_FACT_BYTES) {
       return List.of();
     }
