@@ -186,7 +186,7 @@ def test_a_weight_that_the_query_did_not_keep_is_not_cited(cluster, folder, tmp_
 
 def test_weights_that_no_rule_reads_do_not_make_a_query_too_large(cluster, folder, tmp_path):
     bits = random.Random(1).getrandbits
-    rows = "".join(f"{bits(24)}\t{bits(24)}\t{bits(62)}\n" for _ in range(680_000))
+    rows = "".join(f"{bits(62)}\t{bits(62)}\t{bits(62)}\n" for _ in range(380_000))
     (tmp_path / "edge.facts").write_text(rows + "-1\t7\t5\n")
     program = """.decl edge(a: number, b: number, w: number) .input edge(default=1)
     .decl next(b: number) .output next next(b) :- edge(-1, b, _)."""
