@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
@@ -91,10 +92,11 @@ class UnrecordedSavesTest {
     workingState.put(DatasetEntry.empty("box", "ada", 0).with(relations, 0));
     OlderFormats.upgrade(workingState);
 
+    DatasetEntry box = workingState.state().find(DatasetEntry.class, "box").orElseThrow();
     assertEquals(
         List.of(RowOrigin.PERHAPS_SAVED, RowOrigin.LOADED, RowOrigin.UNRECORDED),
-        workingState.state().find(DatasetEntry.class, "box").orElseThrow().relations().stream()
-            .map(DatasetEntry.StoredRelation::origin)
+        Stream.of("sealed", "blocks", "either")
+            .map(name -> box.find(name).orElseThrow().origin())
             .toList());
   }
 
