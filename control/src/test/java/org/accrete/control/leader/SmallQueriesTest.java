@@ -238,6 +238,9 @@ class SmallQueriesTest {
   @Test
   void noIndexIsBuiltFromAPlanForTheFormerPartitions() {
     long load = cluster.beginLoad("holds-it-up", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.ask(
+        new LeaderRequest.CloseLoad(LeaderFixture.ADA, load, 1), LeaderReply.Clustering.class);
     cluster.partitions = 0;
     RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
     long query = submit(1);
