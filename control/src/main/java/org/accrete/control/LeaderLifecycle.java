@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class LeaderLifecycle {
   private static final int TIMEOUTS_TO_CONFIRM = 2;
 
-  private record Confirmation(OptionalLong term, long askedAt, CompletableFuture<Void> outcome) {
+  private record Confirmation(
+      OptionalLong term, HistoryPosition lacked, long askedAt, CompletableFuture<Void> outcome) {
     boolean succeeded() {
       return outcome.state() == Future.State.SUCCESS;
     }
@@ -85,27 +86,36 @@ final class LeaderLifecycle {
 
   /** Whether the log includes the last state that this node acted on. */
   private boolean mayLead(long now) {
-    Optional<String> reason =
-        reasonIfLogLacks(treeNode.sharedState().position())
-            .or(() -> context.folder().recordedElsewhere().flatMap(this::reasonIfLogLacks));
+    Optional<HistoryPosition> lacked =
+        Optional.of(treeNode.sharedState().position())
+            .filter(this::isLacked)
+            .or(() -> context.folder().recordedElsewhere().filter(this::isLacked));
     retryAt = now + context.timings().heartbeatNanos();
-    confirmation = reason.isEmpty() ? null : confirmation;
-    reasonNotToLead = reason.filter(_ -> isConfirmed(now));
-    return reason.isEmpty();
+    confirmation = lacked.isEmpty() ? null : confirmation;
+    reasonNotToLead = lacked.flatMap(position -> confirmedReason(position, now));
+    return lacked.isEmpty();
   }
 
-  /** A deposed leader's log lacks its successor's decisions, and no folder is to blame for that. */
-  private boolean isConfirmed(long now) {
+  /**
+   * A deposed leader's log lacks its successor's decisions, and no folder is to blame for that. So
+   * only a position counts that was seen before the log last caught up.
+   */
+  private Optional<String> confirmedReason(HistoryPosition lacked, long now) {
     OptionalLong leading = context.consensus().leadingTerm();
     if (confirmation == null
         || !confirmation.term().equals(leading)
-        || (!confirmation.succeeded()
-            && now - confirmation.askedAt()
+        || (confirmation.succeeded()
+            ? !isLacked(confirmation.lacked())
+            : now - confirmation.askedAt()
                 > TIMEOUTS_TO_CONFIRM * context.timings().silenceNanos())) {
-      confirmation = new Confirmation(leading, now, context.consensus().confirm());
-      return false;
+      confirmation = new Confirmation(leading, lacked, now, context.consensus().confirm());
+      return Optional.empty();
     }
-    return confirmation.succeeded();
+    return confirmation.succeeded() ? reasonIfLogLacks(confirmation.lacked()) : Optional.empty();
+  }
+
+  private boolean isLacked(HistoryPosition position) {
+    return reasonIfLogLacks(position).isPresent();
   }
 
   private Optional<String> reasonIfLogLacks(HistoryPosition position) {
