@@ -157,6 +157,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
+| [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
+| [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | fixed |
+| [`CoordinatorLimitsTest` could fail by chance](bugs/survivor-steps-down-late.md) | fixed |
 | [an HDF5 attribute was read from outside the chosen group](bugs/attribute-outside-its-group.md) | fixed |
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
 | [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |

@@ -138,6 +138,8 @@ class CoordinatorLimitsTest {
 
   private static void assertGoesOnOnlyOnceRecovered(
       TestCoordinators group, int survivor, int... members) throws Exception {
+    // It may have been elected before the last of the others stopped.
+    TestCoordinators.await("the survivor to step down", () -> group.findLeader().isEmpty());
     Thread.sleep(TEMPTATION);
     assertEquals(Optional.empty(), group.findLeader());
     assertFalse(
