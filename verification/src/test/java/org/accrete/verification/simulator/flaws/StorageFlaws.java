@@ -30,6 +30,14 @@ final class StorageFlaws {
               edit(
                   "LineChecksums",
                   "(int) (word >>> shiftOf(line * Integer.BYTES)) != sum",
+                  "false")),
+          // The same, with a catcher that a slow machine cannot satisfy.
+          new Flaw(
+              "A_FLIPPED_BIT_IN_A_BLOCK_IS_READ",
+              Catcher.test("MemoryBlockTest", "noWayOfReadingPassesAFlippedBit"),
+              edit(
+                  "LineChecksums",
+                  "(int) (word >>> shiftOf(line * Integer.BYTES)) != sum",
                   "false")));
 
   private StorageFlaws() {}
