@@ -12,7 +12,7 @@ So each of those firings had to be repeated, which takes about the stage's age. 
 **Attempts that failed.** The first sent every checkpoint to the cold replica, and gained nothing, probably because the search did not know of that copy.
 The second reported 21 and 23 s in the drill, but kept the third stream up at any price. In `SLOW_BACKUP` it doubled the traffic on a slow link, and the query missed its deadline. So the stream is now given up when a checkpoint takes five seconds, or is refused.
 
-**Cost.** Such a stage writes one more full checkpoint, and from then on sends its checkpoints twice. That was not timed on real processes.
+**Cost.** Such a stage writes one more full checkpoint, and from then on sends its checkpoints twice. In `CostPerRowTest`, five of the slow simulated queries send and write 10 to 22% more bytes. It was not timed on real processes.
 
 **Still open.** The stage still starts again in these cases.
 
