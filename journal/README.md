@@ -159,7 +159,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | **Found in 0.2.0** | |
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
-| [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | fixed |
+| [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |
 | [`CoordinatorLimitsTest` could fail by chance](bugs/survivor-steps-down-late.md) | fixed |
 | [an HDF5 attribute was read from outside the chosen group](bugs/attribute-outside-its-group.md) | fixed |
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
@@ -173,14 +173,14 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a drain called a node safe to stop while it had the last copy](bugs/drain-gives-up-the-last-copy.md) | fixed |
 | [a node served an answer's pages after its query was dropped](bugs/dropped-answer-still-served.md) | fixed |
 | [a galaxy's field was looked up at the snapshot of its infall](bugs/field-joined-on-another-snapshot.md) | fixed |
-| [a long pass had saved nothing after 51 seconds](bugs/first-checkpoint-comes-late.md) | partly fixed |
+| [a long pass had saved nothing after 51 seconds](bugs/first-checkpoint-comes-late.md) | fixed for long passes |
 | [`init` and `recover` could leave a cluster that cannot start](bugs/first-log-and-key.md) | fixed |
 | [a crash repeated the whole seal of a flood](bugs/flood-repeats-its-seal.md) | fixed |
 | [`.include "../x.dl"` took another file across a link](bugs/include-across-a-link.md) | fixed |
 | [an input that grew and was dropped during a save counted as only dropped](bugs/input-dropped-during-a-save.md) | fixed |
 | [one slow page held up all of a node's small queries](bugs/lookups-wait-for-a-disk.md) | fixed |
 | [after one of three hosts was lost, half-empty disks were "full for you"](bugs/lost-host-fills-a-share.md) | fixed |
-| [queries waited for hung disks beyond a quarter of the nodes](bugs/many-hung-disks.md) | partly fixed |
+| [queries waited for hung disks beyond a quarter of the nodes](bugs/many-hung-disks.md) | fixed |
 | [a merge that had lost a part replaced whole segments](bugs/merge-with-a-lost-part.md) | fixed |
 | [a node that was back stayed idle through a long seal](bugs/node-idle-through-a-seal.md) | fixed |
 | [`--only` emptied an input with `snapshots_of`](bugs/only-empties-recorded-snapshots.md) | fixed |
@@ -188,20 +188,20 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a fetch of rows that no live node had never ended](bugs/reads-refused-for-ever.md) | fixed |
 | [`recover` lost answers that were archived after the log's end](bugs/recover-loses-archived-answers.md) | fixed |
 | [a repeat of a save that had acted was told that it had failed](bugs/repeat-of-a-save-told-that-it-failed.md) | fixed |
-| [another program took the log's reserve, and `drop` failed](bugs/reserve-goes-to-another-program.md) | partly fixed |
+| [another program took the log's reserve, and `drop` failed](bugs/reserve-goes-to-another-program.md) | partly fixed; what remains has no test |
 | [a scrape could wait for a leader without a bound](bugs/scrape-without-a-bound.md) | fixed |
-| [a stopped local cluster gave its credentials to another cluster's clients](bugs/stopped-cluster-claims-a-port.md) | partly fixed |
-| [any local file could read the console's token](bugs/token-in-shared-storage.md) | fixed |
+| [a stopped local cluster gave its credentials to another cluster's clients](bugs/stopped-cluster-claims-a-port.md) | partly fixed; what remains has no test |
+| [any local file could read the console's token](bugs/token-in-shared-storage.md) | partly fixed; what remains has no test |
 | [`--use` was ignored beside an input that names a data set](bugs/use-without-effect.md) | fixed |
 | [`why` cited a weight that the file did not have](bugs/why-cites-a-default.md) | fixed |
 | [a complete answer was deleted with no fault](bugs/writers-shared-one-open-table.md) | fixed |
 | [a record of clients under about 170 faults](runs/record-of-abf34d95.md) | a record |
 | [an answer waited for good for a third copy that had no room](bugs/answer-waits-for-a-refused-copy.md) | fixed |
-| [archived answers filled a share, and nothing showed their ids](bugs/archived-answers-fill-the-share.md) | partly fixed; what remains has no test |
+| [archived answers filled a share, and nothing showed their ids](bugs/archived-answers-fill-the-share.md) | fixed |
 | [a true relation with no columns was empty in Arrow](bugs/arrow-loses-an-empty-row.md) | fixed |
-| [a cluster that was never idle never repartitioned](bugs/busy-cluster-never-repartitions.md) | partly fixed; what remains has no test |
-| [a node grew past `--memory`](bugs/compiled-code-outgrows-the-node.md) | partly fixed |
-| [`lost_seconds` understated what copying for new backups costs](bugs/copying-is-misreported.md) | partly fixed; what remains has no test |
+| [a cluster that was never idle never repartitioned](bugs/busy-cluster-never-repartitions.md) | fixed |
+| [a node grew past `--memory`](bugs/compiled-code-outgrows-the-node.md) | fixed from 448M |
+| [`lost_seconds` understated what copying for new backups costs](bugs/copying-is-misreported.md) | partly fixed |
 | [a count passed for a row of `-D -`](bugs/count-among-printed-rows.md) | fixed |
 | [a deposed leader said that the coordinators were on old folders](bugs/deposed-leader-blames-the-folders.md) | fixed |
 | [eight faults of backups and restores](bugs/faults-of-backups.md) | fixed |
@@ -232,14 +232,14 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a pragma could turn the checks for errors off](bugs/pragma-disables-error-checks.md) | fixed |
 | [a pre-empted job failed, and was not queued again](bugs/preempted-job-is-not-requeued.md) | fixed |
 | [a repeated submission of a dropped query got a 503 for good](bugs/repeat-gets-503-for-good.md) | fixed |
-| [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | partly fixed; what remains has no test |
+| [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | fixed as far as is possible |
 | [`job --requeue` was accepted where Slurm would not requeue](bugs/requeue-fails-late.md) | fixed |
 | [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | partly fixed; what remains has no test |
 | [a sick node that could not be spared called itself ready](bugs/sick-node-called-ready.md) | fixed |
 | [a link that was slow between two nodes held every query back](bugs/slow-link-of-two.md) | fixed |
 | [a user's defaults for `srun` reached the nodes](bugs/srun-defaults-reach-the-nodes.md) | fixed |
 | [a cut-off node gave metrics to a revoked token, and the operator's could not be revoked](bugs/tokens-that-outlive-a-revocation.md) | fixed |
-| [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | partly fixed; what remains has no test |
+| [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | fixed |
 | [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | partly fixed; what remains has no test |
 | [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
@@ -253,12 +253,12 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`why` failed on a query of two data sets](bugs/why-with-two-data-sets.md) | fixed |
 | [a drained sick node kept the next one at work](bugs/drained-sick-node-counts.md) | fixed |
 | [the status calls intact answers lost](bugs/intact-answers-called-lost.md) | fixed |
-| [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | partly fixed; what remains has no test |
+| [a lost answer holds up a drain](bugs/lost-answer-holds-up-a-drain.md) | fixed |
 | [a preview showed stale rows as if they were current](bugs/preview-hides-staleness.md) | fixed |
 | [a snapshot's age ignored GADGET-4's `Hubble`](bugs/age-ignores-hubble.md) | fixed |
 | [answers vanished within their week](bugs/answers-vanish-early.md) | fixed |
 | [two races refused a sound backup for good](bugs/backup-refused-in-a-race.md) | fixed |
-| [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | partly fixed; what remains has no test |
+| [an old `min` relation with both zeros as keys has two rows](bugs/both-zeros-as-keys.md) | fixed as far as is possible |
 | [a coordinator answered for its former name](bugs/coordinator-answers-for-another-name.md) | fixed |
 | [a damaged coordinator elected itself](bugs/damaged-coordinator-leads-alone.md) | fixed |
 | [a restore accepted a damaged manifest](bugs/damaged-manifest.md) | fixed |
@@ -275,10 +275,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an input that was loaded after a save made nothing stale](bugs/late-input-leaves-a-result-current.md) | fixed |
 | [a program in Latin-1 changed its symbols](bugs/latin-1-program.md) | fixed |
 | [tests of the log failed when their leader stepped down](bugs/log-tests-assume-their-leader.md) | fixed |
-| [one bad bit in a lone coordinator's log lost data from before it](bugs/lone-log-has-one-copy.md) | partly fixed; what remains has no test |
+| [one bad bit in a lone coordinator's log lost data from before it](bugs/lone-log-has-one-copy.md) | fixed as far as is possible |
 | [a long load's first fault cost minutes](bugs/long-load-without-checkpoints.md) | fixed |
 | [a cluster that gave no metrics raised no alert](bugs/no-alert-without-metrics.md) | fixed |
-| [saves of releases without recipes went stale in silence](bugs/old-saves-stale-in-silence.md) | partly fixed; what remains has no test |
+| [saves of releases without recipes went stale in silence](bugs/old-saves-stale-in-silence.md) | fixed as far as is possible |
 | [`per` without a limit overrode `order by`](bugs/per-overrode-the-order.md) | fixed |
 | [a comparison with `pi` held for every row](bugs/pi-became-a-variable.md) | fixed |
 | [`run_1.halo` read another data set than `run_1`](bugs/prefix-names-another-data-set.md) | fixed |
@@ -297,9 +297,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an append could leave a relation with only some snapshots](bugs/relation-of-some-snapshots.md) | fixed |
 | [adding nodes failed a running backup](bugs/repartitioning-fails-backup.md) | fixed |
 | [what a crash repeated was counted against the query](bugs/repeats-count-against-a-query.md) | fixed |
-| [a restore forgot appends, and a refresh then deleted their rows](bugs/restore-forgets-appends.md) | fixed |
+| [a restore forgot appends, and a refresh then deleted their rows](bugs/restore-forgets-appends.md) | partly fixed |
 | [the backup of a tag carried changes that came after the tag](bugs/restored-tag-is-stale.md) | fixed |
-| [an append can take another run with equal parameters](bugs/run-with-equal-parameters.md) | partly fixed |
+| [an append can take another run with equal parameters](bugs/run-with-equal-parameters.md) | fixed as far as is possible |
 | [a mistaken `recover` could not be put right](bugs/second-recover-takes-the-first.md) | fixed |
 | [after an upgrade, an append deleted a relation's earlier rows](bugs/shared-first-table.md) | fixed |
 | [the shell skipped checks](bugs/shell-skips-checks.md) | fixed |
@@ -315,7 +315,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`why` failed on the overflow of a superseded value](bugs/why-failed-on-a-superseded-value.md) | fixed |
 | [`why` refused nested witnesses and infinities](bugs/why-refused-valid-questions.md) | fixed |
 | [a guarded `if` made the optimiser drop tests](bugs/bounds-of-a-conditional.md) | fixed |
-| [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | partly fixed; what remains has no test |
+| [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | fixed as far as is possible |
 | [a commented header in another order was ignored if one name differed](bugs/commented-header-swaps-columns.md) | fixed |
 | [the console's page of a data set never changed](bugs/console-data-set-never-updates.md) | fixed |
 | [the console ran a query on an earlier query's facts](bugs/console-keeps-facts.md) | fixed |
@@ -557,9 +557,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`lost_seconds` left out handovers, unsaved work and long outages](bugs/lost-seconds-leaves-out-handovers.md) | fixed; what seemed missing after one long firing was the pace of the processes |
 | [a crash in components slowed the later stages, unreported](bugs/restored-parents-are-worse.md) | fixed |
 | [small queries reported over a minute lost after every node had been killed](bugs/invented-outage.md) | fixed |
-| [`lost_seconds` left out an outage if a wall clock was far off](bugs/outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
+| [`lost_seconds` left out an outage if a wall clock was far off](bugs/outage-left-out.md) | fixed as far as is possible |
 | [with racks, a drain can wait for a long stage to end](bugs/drain-waits-for-a-long-stage.md) | fixed |
-| [a node that is back can own nothing for over 100 seconds](bugs/partitions-return-late.md) | partly fixed; what remains has no test |
+| [a node that is back can own nothing for over 100 seconds](bugs/partitions-return-late.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bugs/lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bugs/new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bugs/owners-changed-within-an-epoch.md) | fixed |
@@ -572,16 +572,16 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [work went on unsaved while a backup refused checkpoints](bugs/refusing-backup.md) | fixed |
 | [a new leader evicted an index that a running query needed](bugs/new-leader-evicts.md) | fixed |
 | [a sealed table was dropped while its holders restarted](bugs/sealed-table-not-awaited.md) | fixed |
-| [two disks that are lost at once cost the whole stage](bugs/two-disks-lost-at-once.md) | impossible with two copies |
+| [two disks that are lost at once cost the whole stage](bugs/two-disks-lost-at-once.md) | partly fixed |
 | [two restarts at once among three queries could cost just over a minute](bugs/both-holders-among-queries.md) | fixed |
-| [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | partly fixed; what remains has no test |
-| [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | fixed |
+| [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | fixed |
+| [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | partly fixed |
 | [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | fixed in the simulator; not measured again on machines |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bugs/inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bugs/discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bugs/node-away-for-minutes.md) | fixed |
-| [a few ambushed seeds miss the deadline](bugs/slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; all known seeds but 408 now pass |
+| [a few ambushed seeds miss the deadline](bugs/slow-ambushed-seeds.md) | fixed |
 | [a crash costs over a minute on starved processors](bugs/starved-processors.md), where small queries once lost 84 s | partly fixed |
 | [two drills miss promise 4 by a second](bugs/handovers-between-crashes.md) | fixed |
 | **Backups and the nodes' files** | |

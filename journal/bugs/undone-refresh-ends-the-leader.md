@@ -9,4 +9,4 @@
 **Test.** `RequestDefectsTest`, which fails if a kind of request has no sample. `PlanningDefectsTest` does the same for each class of the compiler on a real node.
 It found one more: the leader measured a compiled program outside any attempt, which it now does inside the query's.
 
-**What remains.** The code that records a query's failure runs outside any attempt, so a defect there would still end the leader.
+A defect in the code that records a query's failure has [its own entry](defect-while-a-query-fails.md).
