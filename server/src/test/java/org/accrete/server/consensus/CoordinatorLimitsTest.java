@@ -131,15 +131,20 @@ class CoordinatorLimitsTest {
     try (TestCoordinators group = new TestCoordinators(root, 3, member -> "host" + member / 2)) {
       group.commit("kept");
       group.confirmed(2);
-      List.of(0, 1).forEach(group::stop);
+      // A survivor that led, or was elected between the two stops, would lead on for some seconds.
+      int leader;
+      for (int tries = 0; (leader = group.leader()) == 2; tries++) {
+        assertTrue(tries < 60, "the survivor keeps the lead");
+        group.consensus(2).handOver(group.id(0));
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      List.of(1 - leader, leader).forEach(group::stop);
       assertGoesOnOnlyOnceRecovered(group, 2, 2);
     }
   }
 
   private static void assertGoesOnOnlyOnceRecovered(
       TestCoordinators group, int survivor, int... members) throws Exception {
-    // It may have been elected before the last of the others stopped.
-    TestCoordinators.await("the survivor to step down", () -> group.findLeader().isEmpty());
     Thread.sleep(TEMPTATION);
     assertEquals(Optional.empty(), group.findLeader());
     assertFalse(
