@@ -157,6 +157,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [testers of `abf34d95` and of its fixes](runs/testers-of-abf34d95.md) | a record |
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
 | [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |
