@@ -21,14 +21,15 @@ rule, which then had not finished after 200 s. So was taking every aggregate bef
 We then built joins that pass a failed key on: the atom reads a copy of its relation that has each row under its key and under a mark of failure. That left one case, but of 67 atoms, and the planner
 was still cutting it into stages after 100 s. Letting all the aggregates share their groups had not finished after 70 s on idle cores. Both were undone.
 
-**The chain.** A check whose clauses would have over 500 joins in all, or over 1,024 cases, is now written as a chain of short clauses (`CheckChain`). Each link is a relation of the variables that are still needed, and of the worst error so far.
+**The chain.** A check that would have over 1,024 cases is now written as a chain of short clauses (`CheckChain`). Each link is a relation of the variables that are still needed, and of the worst error so far.
 The case in which a key failed and the case in which it did not derive the same link, so cases no longer add up. The rule of 33 keys and 33 aggregates now gives its answer, in 150 stages that took 40 s to plan in all on two busy cores.
 To try it widely, we made every check a chain, and ran `PlannedErrorsTest`, `CyclicDefinitionsTest`, `InjectedErrorsTest` and 500 seeds of `PassConditionsTest`.
 
-Its cost is that no planner orders the links by size. They follow the written order, with tests first and cross products last. Only the checks of very long rules are affected.
+Its cost is that no planner orders the links by size. They follow the written order, with tests first and cross products last. We first also chained every check of over 500 joins, and a tester had a rule of 12 keys,
+which had taken 18 s, run to its time limit in a bad order. So the chain now serves only rules that would otherwise fail.
 
 **What is left.** The check of a ring of values that define each other grows with the square of the ring, so planning one of 50 still times out. A chain does not shorten the unrolling.
 
 **Test.** In `PlannedErrorsTest`, the tests from `aLongFormulaFailsOnlyInARowThatItsRuleKeeps` on. `CyclicDefinitionsTest` compares random cycles with the reference evaluator, and fails if there are too few rounds or the copies are not tied.
-`soIsOneOfManyComputedJoinKeysAndAggregates` and `CyclicDefinitionsTest.inALongRule` take the chain. `PlannerTest`'s rule with too many cases is now one of 363 nested counts.
+`soIsOneOfManyComputedJoinKeysAndAggregates` takes the chain. `PlannerTest`'s rule with too many cases is now one of 363 nested counts.
 `PlannedErrorsTest.theCheckOfARingOfValuesGrowsAsTheRingDoes` is the expected failure.

@@ -48,25 +48,6 @@ final class CyclicDefinitionsTest {
     assertTrue(failing > SEEDS / 5 && failing < SEEDS * 9 / 10, failing + " fail");
   }
 
-  /** These keys make so many joins that the check is a chain, and one of them may fail. */
-  @Test
-  void inALongRule() {
-    List<String> keys =
-        IntStream.range(0, 18)
-            .mapToObj(at -> at == 9 ? "e(y / y, _)" : "e(x + %d - %<d, _)".formatted(at))
-            .toList();
-    long failing =
-        IntStream.range(0, 6)
-            .parallel()
-            .filter(seed -> {
-              List<String> all = new ArrayList<>(conditions(new Random(seed)));
-              all.addAll(keys);
-              return fails(all, seed % 3);
-            })
-            .count();
-    assertTrue(failing > 0 && failing < 6, failing + " fail");
-  }
-
   /** Only 0 makes `a` fail, and the other value of `r` gives an `a` that is left out too. */
   @Test
   void aValueThatComesFromARangeIsThatOfTheSameRow() {

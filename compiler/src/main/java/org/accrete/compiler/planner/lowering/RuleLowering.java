@@ -38,9 +38,6 @@ public final class RuleLowering {
 
   private static final int MOST_SPLIT_CASES = 64;
 
-  /** In all the clauses of a check. Planning more takes seconds, unless they form a chain. */
-  private static final int MOST_UNCHAINED_JOINS = 500;
-
   /** What the rule is lowered for. */
   enum Mode {
     DERIVE,
@@ -58,7 +55,6 @@ public final class RuleLowering {
   private final boolean isCheck;
   private final AggregateLowering aggregation;
   private int branchesMade;
-  private long joinsMade;
 
   /** A case, and the part of its body that it has yet to take. */
   record Partial(Branch branch, Body rest) {}
@@ -99,12 +95,7 @@ public final class RuleLowering {
   }
 
   Clause clause(Atom head, List<Goal> goals) {
-    Clause clause = new Clause(rule.rule(), rule.variables(), head, goals);
-    joinsMade += clause.joins();
-    if (isCheck && mode != Mode.CHECK_IN_A_CHAIN && joinsMade > MOST_UNCHAINED_JOINS) {
-      throw new TooManyCases(rule.rule());
-    }
-    return clause;
+    return new Clause(rule.rule(), rule.variables(), head, goals);
   }
 
   /** Clauses that together derive what the rule does. */
