@@ -28,6 +28,9 @@ Now an append needs a sign that it is of the run (`SameRunCheck`). Any one of th
 
 The table's first two options were each too strict as a refusal, and serve well as signs.
 
+A tester of that fix found that `--replace` without `--snapshots` escaped every comparison. It left out of the record all the snapshots that were chosen, although only those in the folder are replaced. It now leaves out just those
+(`test_a_replacement_is_compared_with_the_snapshots_that_it_leaves`).
+
 **Its cost.** The record has two digests for each of up to 16 sources. `--same-run` is needed for earlier snapshots in a folder that has none of the loaded ones. It is also needed once after an upgrade, if every loaded snapshot has been deleted.
 
 **What no reader can notice.** A second run is written into the first one's folder, every snapshot up to the latest loaded one is deleted from both, and the tracers cannot tell them apart. Its files are then those of a sound daily append.

@@ -170,3 +170,14 @@ def test_an_append_that_its_files_cannot_vouch_for_needs_a_word(cluster, place):
         cluster.load_simulation(name, folder, snapshots=20, append=True)
     stated = cluster.load_simulation(name, folder, snapshots=20, append=True, same_run=True)
     assert numbers(stated) == [20, 21, 22, 23]
+
+
+def test_a_replacement_is_compared_with_the_snapshots_that_it_leaves(cluster, place):
+    folder, name = place
+    cluster.load_simulation(name, folder, snapshots=(21, 23))
+    for other in [each for each in folder.iterdir() if not each.match("*_02[01]")]:
+        shutil.rmtree(other)
+    with pytest.raises(accrete.InputError, match="may be from another run"):
+        cluster.load_simulation(name, folder, replace=True)
+    stated = cluster.load_simulation(name, folder, replace=True, same_run=True)
+    assert numbers(stated) == [20, 21, 22, 23]

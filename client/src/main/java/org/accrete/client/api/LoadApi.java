@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -173,13 +174,16 @@ public record LoadApi(String id) {
           sameRun);
     }
 
-    /** With {@code replace}, as if the data set had none of the chosen snapshots. */
-    public Simulation withoutReplaced() {
+    /**
+     * With {@code replace}, as if the data set had none of the snapshots that take their place.
+     *
+     * @param found gives those of the chosen snapshots that the folder has
+     */
+    public Simulation withoutReplaced(Supplier<List<Integer>> found) {
       if (!Boolean.TRUE.equals(replace) || recorded == null) {
         return this;
       }
-      SimulationRecord kept =
-          recorded.without(recorded.numbers().stream().filter(chosen()::contains).toList());
+      SimulationRecord kept = recorded.without(found.get());
       return new Simulation(
           folder,
           firstSnapshot,

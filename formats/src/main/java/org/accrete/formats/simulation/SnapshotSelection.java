@@ -13,6 +13,11 @@ import org.accrete.core.simulation.SnapshotList;
  */
 public record SnapshotSelection(
     SnapshotList snapshots, Set<Integer> skipped, List<Integer> types, List<String> fields) {
+  /** These snapshots, whether they are loaded or not. */
+  public static SnapshotSelection of(SnapshotList chosen) {
+    return new SnapshotSelection(chosen, Set.of(), List.of(), List.of());
+  }
+
   public static final SnapshotSelection ALL =
       new SnapshotSelection(SnapshotList.ALL, Set.of(), List.of());
 

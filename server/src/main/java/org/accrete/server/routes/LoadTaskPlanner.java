@@ -75,10 +75,14 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(LoadApi.Simulation given) {
-    LoadApi.Simulation simulation = given.withoutReplaced();
+    String folder = allowed.check(Path.of(given.folder())).toString();
+    LoadApi.Simulation simulation =
+        given.withoutReplaced(() ->
+            SimulationListing.find(folder, SnapshotSelection.of(given.chosen()), allowed).stream()
+                .map(SnapshotFiles::number)
+                .toList());
     String opening = UUID.randomUUID().toString();
     boolean everyByte = Boolean.TRUE.equals(simulation.compareEveryByte());
-    String folder = allowed.check(Path.of(simulation.folder())).toString();
     SimulationSurvey survey =
         SimulationSurvey.of(
                 Path.of(folder),

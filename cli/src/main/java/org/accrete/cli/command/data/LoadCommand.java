@@ -154,7 +154,10 @@ public final class LoadCommand extends Subcommand {
   private int loadSimulation(Client client) {
     Optional<DatasetInfo> existing = append || replace ? find(client) : Optional.empty();
     LoadApi.Simulation request = simulation.request(existing, replace, client);
-    List<Integer> loaded = Objects.requireNonNull(request.skipSnapshots());
+    List<Integer> loaded =
+        Objects.requireNonNull(request.skipSnapshots()).stream()
+            .filter(number -> !replace || !request.chosen().contains(number))
+            .toList();
     if (!loaded.isEmpty()) {
       terminal()
           .note(

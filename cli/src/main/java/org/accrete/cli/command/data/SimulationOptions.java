@@ -17,7 +17,10 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SimulationSurvey;
+import org.accrete.formats.simulation.SnapshotFiles;
+import org.accrete.formats.simulation.SnapshotSelection;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -75,24 +78,22 @@ final class SimulationOptions {
             .orElse(Map.of());
 
     return new LoadApi.Simulation(
-            Objects.requireNonNull(folder).toAbsolutePath().normalize().toString(),
-            null,
-            null,
-            snapshots,
-            recorded.map(SimulationRecord::numbers).orElse(List.copyOf(unrecorded.keySet())),
-            existing.stream()
-                .flatMap(dataset -> dataset.relations().stream())
-                .filter(relation -> recorded.isEmpty() || relation.origin().followsSimulation())
-                .collect(
-                    Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
-            recorded.orElse(null),
-            unrecorded,
-            types,
-            fields,
-            null,
-            replace,
-            sameRun)
-        .withoutReplaced();
+        Objects.requireNonNull(folder).toAbsolutePath().normalize().toString(),
+        null,
+        null,
+        snapshots,
+        recorded.map(SimulationRecord::numbers).orElse(List.copyOf(unrecorded.keySet())),
+        existing.stream()
+            .flatMap(dataset -> dataset.relations().stream())
+            .filter(relation -> recorded.isEmpty() || relation.origin().followsSimulation())
+            .collect(Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
+        recorded.orElse(null),
+        unrecorded,
+        types,
+        fields,
+        null,
+        replace,
+        sameRun);
   }
 
   /**
@@ -101,9 +102,9 @@ final class SimulationOptions {
    * @return empty if there is nothing to add
    */
   static Optional<DatasetInfo> load(
-      Loader loader, LoadApi.Simulation request, boolean onlyOnNodes, Terminal terminal) {
+      Loader loader, LoadApi.Simulation given, boolean onlyOnNodes, Terminal terminal) {
     try {
-      return loader.readOnNodes(request);
+      return loader.readOnNodes(given);
     } catch (ClusterError error) {
       if (onlyOnNodes || error.kind() != ErrorResponse.Kind.FORBIDDEN) {
         throw error;
@@ -111,6 +112,13 @@ final class SimulationOptions {
     }
     terminal.note(
         "Reading the files on this machine. Nodes that --allow the folder read it in parallel.");
+    LoadApi.Simulation request =
+        given.withoutReplaced(() ->
+            SimulationFolder.find(
+                    Path.of(given.folder()), SnapshotSelection.of(given.chosen()), _ -> {})
+                .stream()
+                .map(SnapshotFiles::number)
+                .toList());
     return SimulationSurvey.of(
             Path.of(request.folder()),
             request.chosen(),
