@@ -67,6 +67,19 @@ class OutageTest extends QueryScenario {
   }
 
   @Test
+  void nodesThatKeptRunningCorrectClocksThatAllJumpedALittle() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = 20_000;
+    cluster
+        .state()
+        .view()
+        .liveIds()
+        .forEach(node -> cluster.peerWallErrorMillis.put(node, 20_000L));
+    cluster.restartLeaderAfter(5_000);
+    assertEquals(6, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
   void nodesThatKeptRunningTimeTheOutageForAClockThatIsFarOff() throws IOException {
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();

@@ -86,7 +86,7 @@ final class MembershipFlaws {
               edit("WorkingState", "published.atMillis() + skipped", "published.atMillis()")),
           new Flaw(
               "WALL_CLOCKS_MEASURE_A_LONE_RESTART",
-              test("OutageTest", "nodesThatKeptRunningCorrectAClockThatIsALittleOff"),
+              test("OutageTest", "nodesThatKeptRunningCorrectClocksThatAllJumpedALittle"),
               edit("MembershipManager", "workingState.boundOutage(from, reply.idleNanos());", "")),
           new Flaw(
               "UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN",
