@@ -157,6 +157,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **Found in 0.2.0** | |
+| [what the fixes since `7143d708` cost the three main queries](runs/cost-of-the-recovery-fixes.md) | a record |
 | [testers of `abf34d95` and of its fixes](runs/testers-of-abf34d95.md) | a record |
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
