@@ -25,7 +25,7 @@ Each analyst's calls to the leader already have a window of their own, and the r
 
 The first version paused for a microsecond between set-ups. Netty skips its poll for a task that falls due just then, so the backlog looked empty, and the test failed 8 times in 60. With no delay it passed 240 times in 240.
 
-**A third attempt, which failed.** On `3e0268aa` the same burst kept other requests waiting or refused for about 100 s. Of the processor time of the ten busiest kinds of thread, the connections' own threads took 39 s, the JVM's compilers 32, the control threads 20 and the accepting loops 15. The gateways
+**A third attempt, which failed.** On `25967e45` the same burst kept other requests waiting or refused for about 100 s. Of the processor time of the ten busiest kinds of thread, the connections' own threads took 39 s, the JVM's compilers 32, the control threads 20 and the accepting loops 15. The gateways
 then heard no leader for 12 s. So each connection beyond an analyst's 64th was given the lowest priority. Those threads' time fell to 12 s, but seven of eight requests got no answer in 45 s, against three of eight, and several threads were reported as stuck.
 We infer that a starved thread holds up its whole JVM, at a lock or a safepoint. It was not kept. A lower limit on connections would refuse valid work, and a connection costs most before its owner is known.
 

@@ -7,7 +7,7 @@
 **An attempt that failed.** No path is shorter than the sum of the negative weights. A version of `shortest-paths` held its distances just below that sum, and had an `.error` for any that got there.
 It ended a cycle of two edges in 0.2 s. But one unrelated edge of weight -10¹² put the bound out of reach, and the query ran to its time limit as before. It also gave every query four stages in place of one, and a scan of all edges. It was not kept.
 
-**A second attempt, which was undone.** In `199d7865` the leader noticed a recursion that went on improving long after its last new key. If its weights could make such a cycle, a search took its place.
+**A second attempt, which was undone.** In `aefeffb6` the leader noticed a recursion that went on improving long after its last new key. If its weights could make such a cycle, a search took its place.
 The search marked each fact with the least hash on its way, and a fact that met the mark of its own key had gone round. In the simulator, short cycles were reported after 0.55 s, and one of 100 edges after 9.7 s. Both library programs failed with a clear message on real processes.
 
 A tester then found two bugs that were worse than the old one.

@@ -18,19 +18,19 @@ Three nodes of one thread, with 700M each, or 512M for the index build. Each was
 | ordering, 20* | `abf34d95` | 66 | middle | 36 | 33 |
 | | | | late | 33 | 30 |
 | ordering, 56* | `abf34d95` | 172 | middle | 12 | 11 |
-| ordering, 64 | `1403cae4` | 257 | early | -14 | 42 |
+| ordering, 64 | `26661188` | 257 | early | -14 | 42 |
 | | | | middle | 4 | 28 |
 | | | | late | missed | |
 | flood, 20* | `abf34d95` | 135 | middle | 4 | 40 |
-| flood, 48 | just before `1403cae4` | 231 | middle | **64**, at the fixpoint | **62** |
-| flood, 48 | `1b235b34` | 271 | early | -15, at the fixpoint | 30 |
+| flood, 48 | just before `26661188` | 231 | middle | **64**, at the fixpoint | **62** |
+| flood, 48 | `455c4458` | 271 | early | -15, at the fixpoint | 30 |
 | | | | middle | -25 | 51 |
 | | | | late | missed | |
 | | | | in the seal, after the early one | stopped | **133** |
-| flood, 48* | `857b718c` | | 30 s into the seal | about 35, in the seal | **79** |
-| index build, 60 | `60ad9fbb` | 220 | middle | **102** | 42 |
+| flood, 48* | `babe0c42` | | 30 s into the seal | about 35, in the seal | **79** |
+| index build, 60 | `c91167a8` | 220 | middle | **102** | 42 |
 | | | | late | 36 | 43 |
-| index build, 60* | `5516796e` | | middle | -16 | 13 |
+| index build, 60* | `bb668ea5` | | middle | -16 | 13 |
 
 The flood's 48 seconds come from its count of facts: in the 64 seconds after the crash in the middle, it derived what takes it 16 before and afterwards.
 

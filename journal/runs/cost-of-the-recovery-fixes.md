@@ -3,13 +3,13 @@
 First runs without a fault are slower: components by 22 to 31%, and lineage and shortest paths by 11 to 14%. Only the smaller run of components lies wholly outside the old range, so the other figures are uncertain.
 The bytes are certain: components send 25 for each row where they sent 11. Loads vary too much to show a difference.
 
-`7143d708` and `bb9e88f8` ran three times each, in turns, on one virtual machine of 32 cores with nothing else on it. The three queries ran side by side, each with a new cluster on four cores of its own, and shared one disk:
+`7143d708` and `ed5a7428` ran three times each, in turns, on one virtual machine of 32 cores with nothing else on it. The three queries ran side by side, each with a new cluster on four cores of its own, and shared one disk:
 
 `bin/benchmark --workloads NAME --rows ROWS --seed 8113 --nodes 3 --threads 1 --memory 6G --loss none --runs first --repeats 1`
 
 The times are seconds: the median, and the range. Every answer was exact.
 
-| query | million rows | `7143d708` | `bb9e88f8` | bytes sent for each row |
+| query | million rows | `7143d708` | `ed5a7428` | bytes sent for each row |
 | --- | --- | --- | --- | --- |
 | lineage | 200 | 13.3 (13.1 to 15.8) | 14.8 (13.9 to 15.5) | 1.0, now 1.1 |
 | | 360 | 22.0 (15.4 to 22.9) | 24.6 (20.4 to 29.4) | 1.2, now 1.5 |

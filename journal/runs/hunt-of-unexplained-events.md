@@ -16,7 +16,7 @@ These runs are short. [Earlier](checks-on-one-machine.md#three-events-that-were-
 
 ## A second hunt
 
-It added real power cuts, and none of the events showed. Three nodes of `3e0268aa`, with 512M each, shared two cores. No node exited by itself, except for one whose file system had just been shut down.
+It added real power cuts, and none of the events showed. Three nodes of `25967e45`, with 512M each, shared two cores. No node exited by itself, except for one whose file system had just been shut down.
 
 | the event | what was done | result |
 | --- | --- | --- |
@@ -26,6 +26,6 @@ It added real power cuts, and none of the events showed. Three nodes of `3e0268a
 | No election came for 37 s. | The leader's folder was emptied and another coordinator was killed, six times. | All three were up within 12 s of their start. |
 | No node answered after a power cut. | Each node's ext4 was shut down without a flush, five times, during loads. | All were up within 14 s, with all 44 acknowledged data sets whole. |
 
-**The slow refresh** was hunted on five nodes of `2ade3d45` on the same two cores, with eight clients and 11 faults in six minutes. All ten refreshes ended, the last 114 s after the faults.
+**The slow refresh** was hunted on five nodes of `4312b02c` on the same two cores, with eight clients and 11 faults in six minutes. All ten refreshes ended, the last 114 s after the faults.
 Four had work to do, and took 76 to 147 s. Once the faults had stopped, the leader's log shows their steps ending one after another, in up to 38 s each, with no stall.
 Starvation alone thus gives times of the order that was first seen. Answers, changes and snapshots passed their checkers. The starved cluster did break promise 4: six reports of lost time were just over a minute, up to 60.8 s, and once no new query completed for 108 s amid the faults.

@@ -28,7 +28,7 @@ An independent review of `7143d708` listed the fault tests that had been eased s
 | `efa06d4b` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS` | 1 to 48 | None. |
 
 `FAULTS_AS_CELLS_ARE_BROADCAST` failed on seeds 7 and 8. In seed 7 its script waited a minute beside a finished query, which it no longer does.
-`CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS` reported over 190 s lost on seed 8, after two crashes and rolled-back checkpoints that explain 130. That run was not traced, and later schedules differ. On `4c3c8522` the drill passed 100 seeds. Before the third checkpoint, seed 8 had reported 151 s on a later schedule, which the checker excused.
+`CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS` reported over 190 s lost on seed 8, after two crashes and rolled-back checkpoints that explain 130. That run was not traced, and later schedules differ. On `7fb5fc6f` the drill passed 100 seeds. Before the third checkpoint, seed 8 had reported 151 s on a later schedule, which the checker excused.
 
 ## A hundred seeds
 
@@ -36,9 +36,9 @@ We counted 64 drills as those of promise 4, and ran the cheapest first, with the
 
 | build | drills | seeds | failed |
 | --- | --- | --- | --- |
-| `abf34d95`, with the changes of `238fc9ff` and `3d433c0e` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS`, `BLACKOUT_AFTER_A_LOAD`, `BLACKOUT_AFTER_AN_INDEX`, `BOTH_EMPTIED_AND_ALL_IS_REPORTED`, `CRASH_BEFORE_MANY_SYMBOLS`, `CRASH_IN_A_PROJECTION`, `CRASH_WITH_MANY_SYMBOLS`, `DRAIN_UNDONE`, `EPOCH_WHILE_REDOING`, `FAULT_DURING_A_CHAIN_OF_REBUILDS`, `HOLDERS_BACK_AT_ONCE`, `LONG_RANGE`, `SECOND_CRASH`, `STAGE_GIVEN_UP` | 1 to 100 | [Seed 95 of the first](../bugs/broken-link-waits-for-its-epoch.md), and [seed 47 of the last](../bugs/outage-left-out.md). Both are fixed. |
-| `4c3c8522` | `BOTH_EMPTIED_LATE`, `BOTH_EMPTIED_WITH_DERIVED_EDGES`, `BOTH_HOLDERS_RESTARTED`, `CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS`, `DISCARDED_ROWS`, `HOST_OF_AN_UNCOPIED_INDEX_DESTROYED`, `LEADER_BACK_AT_ONCE`, `OWNER_AND_BACKUP_EMPTIED`, `REPEATED_PAUSES`, `STAGE_GIVEN_UP` | 1 to 100 | None. |
-| `4c3c8522` | `RUN_OF_CRASHES` | 59 | None. |
-| `e95d0589` | `BACKUP_FOLLOWS_ITS_OWNER`, `BLACKOUT`, `BOTH_HOLDERS_RESTARTED_AMONG_QUERIES`, `CRASH_AFTER_HANDOVER`, `HOST_LOST_IN_A_RECURSION`, `HOST_LOST_IN_AN_EXCHANGE`, `INSTANT_RESTART`, `ONE_CRASH`, `RUN_OF_CRASHES_ON_24_NODES`, `RUN_OF_CRASHES_SHORT_OF_MEMORY`, `RUN_OF_CRASHES_WITH_SPILLED_STATE` | 6 to 9 of each | [Seed 2 of the third](../bugs/both-holders-restarted.md), which is fixed. |
+| `abf34d95`, with the changes of `7a758e5d` and `07e8beb4` | `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `ALL_KILLED_WITH_RIGHT_CLOCKS`, `BLACKOUT_AFTER_A_LOAD`, `BLACKOUT_AFTER_AN_INDEX`, `BOTH_EMPTIED_AND_ALL_IS_REPORTED`, `CRASH_BEFORE_MANY_SYMBOLS`, `CRASH_IN_A_PROJECTION`, `CRASH_WITH_MANY_SYMBOLS`, `DRAIN_UNDONE`, `EPOCH_WHILE_REDOING`, `FAULT_DURING_A_CHAIN_OF_REBUILDS`, `HOLDERS_BACK_AT_ONCE`, `LONG_RANGE`, `SECOND_CRASH`, `STAGE_GIVEN_UP` | 1 to 100 | [Seed 95 of the first](../bugs/broken-link-waits-for-its-epoch.md), and [seed 47 of the last](../bugs/outage-left-out.md). Both are fixed. |
+| `7fb5fc6f` | `BOTH_EMPTIED_LATE`, `BOTH_EMPTIED_WITH_DERIVED_EDGES`, `BOTH_HOLDERS_RESTARTED`, `CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS`, `DISCARDED_ROWS`, `HOST_OF_AN_UNCOPIED_INDEX_DESTROYED`, `LEADER_BACK_AT_ONCE`, `OWNER_AND_BACKUP_EMPTIED`, `REPEATED_PAUSES`, `STAGE_GIVEN_UP` | 1 to 100 | None. |
+| `7fb5fc6f` | `RUN_OF_CRASHES` | 59 | None. |
+| `f6283add` | `BACKUP_FOLLOWS_ITS_OWNER`, `BLACKOUT`, `BOTH_HOLDERS_RESTARTED_AMONG_QUERIES`, `CRASH_AFTER_HANDOVER`, `HOST_LOST_IN_A_RECURSION`, `HOST_LOST_IN_AN_EXCHANGE`, `INSTANT_RESTART`, `ONE_CRASH`, `RUN_OF_CRASHES_ON_24_NODES`, `RUN_OF_CRASHES_SHORT_OF_MEMORY`, `RUN_OF_CRASHES_WITH_SPILLED_STATE` | 6 to 9 of each | [Seed 2 of the third](../bugs/both-holders-restarted.md), which is fixed. |
 
 The other drills had one or two seeds besides those of `DrillsTest`, or none. No series was repeated on the final code. Two of 2,500 runs in the full series broke a limit, so further seeds would probably find more.

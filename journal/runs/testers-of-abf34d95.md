@@ -7,11 +7,11 @@
 | a record of clients under faults | 6, with two losses | [about 170 faults](record-of-abf34d95.md) |
 | clients, the console and the library | 11 wrong answers, five of them minor | about 2,500 random programs, 1,790 sets of files, and 140 histories of snapshots |
 | the operator's tools | 6, with three losses | about 35 full disks, 25 drains and additions under faults, 21 recoveries and 12 restores |
-| the fixes of the planner, readers and clients, at `e95d0589` | 8, of which five were regressions | 120 random programs, 25 large text files and an upgrade from 0.2.0 |
-| the fixes of storage and the catalogue, at `e95d0589` | 1 regression, a drain that hung | 16 queries through 49 kills and pauses, 9 recoveries, and 5 repartitionings with open loads |
+| the fixes of the planner, readers and clients, at `f6283add` | 8, of which five were regressions | 120 random programs, 25 large text files and an upgrade from 0.2.0 |
+| the fixes of storage and the catalogue, at `f6283add` | 1 regression, a drain that hung | 16 queries through 49 kills and pauses, 9 recoveries, and 5 repartitionings with open loads |
 
 Three of the regressions came from [the search for negative cycles](../bugs/negative-cycle.md), which was undone. The other finds each have a fix.
-No tester tried the third copy of checkpoints, the pins of pages, the fixes of disks, merges and the console, or any fix after `e95d0589`. The systemd unit was only imitated.
+No tester tried the third copy of checkpoints, the pins of pages, the fixes of disks, merges and the console, or any fix after `f6283add`. The systemd unit was only imitated.
 
 ## Seen, and not traced
 
