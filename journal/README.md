@@ -163,6 +163,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
 | [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |
 | [`CoordinatorLimitsTest` could fail by chance](bugs/survivor-steps-down-late.md) | fixed |
+| [a small answer was acknowledged before its third copy](bugs/small-answer-on-two-hosts.md) | fixed |
 | [an HDF5 attribute was read from outside the chosen group](bugs/attribute-outside-its-group.md) | fixed |
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
 | [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |

@@ -13,7 +13,7 @@ Any code has a bound. A copy that loses two even or two odd pages of a stripe, o
 **Test.** `DamagedFilesTest.heavyRotAndThenTheLossOfTheOtherMachine` and the five after it, `theScrubberGetsThroughManySmallFilesAtItsPace`, `aFlippedBitInTheLastCopyIsCorrected` and `ParityFileTest`. The tests that need a copy to be beyond its own repair now delete its parity first. The simulator lets another host lose its data after rot, and the fault runner no longer restarts a node that has rotted. The three drills in which a query must meet rot keep the old ten minutes, or the scrubber would get there first.
 
 **Acknowledging at three copies.** Answers, and loads whose third copy was pending, still had two. Loads, saves and queries now wait for every cold replica that reports that it is fetching their tables (`LastCopies`).
-A replica that is sick or nearly full, or has put a copy off after a loss, is not waited for. Cold replicas fetch the newest table first. Files of small answers get a third copy too, but nothing waits for it.
+A replica that is sick or nearly full, or has put a copy off after a loss, is not waited for. Cold replicas fetch the newest table first. Files of small answers [wait in another way](small-answer-on-two-hosts.md).
 `ReplicationTest.loadsSavesAndAnswersWaitForAThirdCopyThatIsUnderWay` shows it.
 
 It costs half as much disk again for answers, and one more copy before each acknowledgement, which has not been timed. In `CostPerRowTest` a query sends 3% to 64% more, and writes 10% to 42% more. At first one tiny answer's copy emptied the whole index cache of a full disk (`DISKS_FILLED_BY_INDEXES`), so indexes now go one at a time.

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.query.AnswerWriter;
 import org.accrete.control.state.Catalogue;
@@ -61,12 +62,16 @@ final class DatasetRecorder {
   private long nextWriteMillis;
   private @Nullable Write write;
 
-  DatasetRecorder(LeaderContext context, WorkingState workingState) {
+  DatasetRecorder(LeaderContext context, WorkingState workingState, ReplicaTracker replicaTracker) {
     this.workingState = workingState;
     state = workingState.state();
     writer =
         new AnswerWriter(
-            context, workingState, IDLE_TABLE_MILLIS, LostDecisions.FIRST_RECORD_ORDINAL);
+            context,
+            workingState,
+            replicaTracker,
+            IDLE_TABLE_MILLIS,
+            LostDecisions.FIRST_RECORD_ORDINAL);
     seen = state.all(DatasetEntry.class);
     seen.stream().map(DatasetEntry::name).filter(name -> !pinsOf(name).isEmpty()).forEach(due::add);
   }

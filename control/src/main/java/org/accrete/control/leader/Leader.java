@@ -112,7 +112,7 @@ public final class Leader {
     rewrites =
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
-    recorder = new DatasetRecorder(context, workingState);
+    recorder = new DatasetRecorder(context, workingState, replicaTracker);
     salvage =
         new DatasetSalvage(
             context,

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.OpenAnswerTable;
@@ -19,10 +20,12 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.FusedQueries;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: an answer is handed back only together with the edit that lists its part, and only
  * if two hosts that the placement names have synced that part in the present epoch. The table's id
  * is committed before any file has it, so no other leader's file can have the same name.
+ *
+ * <p>It also waits for the partition's cold replicas, unless they are sick, nearly full or late. If
+ * one turns out late, the file is written again, to a partition without that node if there is one.
  */
 public final class AnswerWriter {
   /** A table's list of files is logged again with each file. */
@@ -58,7 +64,24 @@ public final class AnswerWriter {
   }
 
   private record Write(
-      List<Answer> answers, CompletableFuture<DurablePart> part, long epoch, long untilMillis) {}
+      List<Answer> answers,
+      CompletableFuture<DurablePart> part,
+      Map<NodeId, CompletableFuture<DurablePart>> coldCopies,
+      long epoch,
+      long sinceMillis,
+      long patienceMillis) {
+    boolean awaitsColdCopies() {
+      return part.state() == Future.State.SUCCESS
+          && !coldCopies.values().stream().allMatch(Future::isDone);
+    }
+
+    /** A cold replica gets twice as long, so that it is late only if it is the slowest by far. */
+    boolean isOver(long nowMillis) {
+      return awaitsColdCopies()
+          ? nowMillis > sinceMillis + 2 * patienceMillis
+          : part.isDone() || nowMillis > sinceMillis + patienceMillis;
+    }
+  }
 
   private static final class OpenTable {
     final long id;
@@ -75,6 +98,7 @@ public final class AnswerWriter {
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
   private final int firstOrdinal;
 
   /** Bounded by the attempts that {@link SmallQueries} lets run. */
@@ -82,6 +106,9 @@ public final class AnswerWriter {
 
   /** An unused table is closed, so that nodes can delete the files that were given up. */
   private final long idleMillis;
+
+  /** The cold replicas that have held up a write, until they have synced that file. */
+  private final Map<NodeId, CompletableFuture<DurablePart>> late = new TreeMap<>();
 
   private @Nullable OpenTable table;
   private @Nullable Write write;
@@ -91,7 +118,12 @@ public final class AnswerWriter {
 
   /** Closes the tables of earlier terms, so every writer must be made as the term begins. */
   public AnswerWriter(
-      LeaderContext context, WorkingState workingState, long idleMillis, int firstOrdinal) {
+      LeaderContext context,
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      long idleMillis,
+      int firstOrdinal) {
+    this.replicaTracker = replicaTracker;
     this.firstOrdinal = firstOrdinal;
     this.idleMillis = idleMillis;
     this.context = context;
@@ -124,7 +156,7 @@ public final class AnswerWriter {
   }
 
   public void step() {
-    if (write != null && (write.part.isDone() || workingState.millis() > write.untilMillis)) {
+    if (write != null && write.isOver(workingState.millis())) {
       end(write);
       write = null;
     }
@@ -162,16 +194,40 @@ public final class AnswerWriter {
       answer.writes++;
       answers.add(answer);
     }
+    late.values().removeIf(Future::isDone);
+    ReplicaSet replicas = nextPartition();
+    int ordinal = firstOrdinal + open.files++;
+    FusedQueries nodes = context.fusedQueries();
     CompletableFuture<DurablePart> part =
-        context
-            .fusedQueries()
-            .publish(file, open.id, nextPartition(), firstOrdinal + open.files++)
-            .whenCompleteAsync((_, _) -> {}, context.controlThread());
-    return new Write(answers, part, state.epoch().number(), workingState.millis() + patienceMillis);
+        waking(nodes.publish(file, open.id, replicas.partition(), ordinal));
+    Map<NodeId, CompletableFuture<DurablePart>> coldCopies = new TreeMap<>();
+    for (NodeId cold : replicas.cold()) {
+      if (isWorthWaitingFor(cold)) {
+        coldCopies.put(
+            cold, waking(nodes.copyTo(cold, file, open.id, replicas.partition(), ordinal)));
+      }
+    }
+    return new Write(
+        answers, part, coldCopies, state.epoch().number(), workingState.millis(), patienceMillis);
+  }
+
+  private CompletableFuture<DurablePart> waking(CompletableFuture<DurablePart> stored) {
+    return stored.whenCompleteAsync((_, _) -> {}, context.controlThread());
+  }
+
+  /** Any other cold replica fetches the file when it can. */
+  private boolean isWorthWaitingFor(NodeId cold) {
+    return state.view().isWell(cold)
+        && !late.containsKey(cold)
+        && replicaTracker.disk(cold).map(DiskUsage::hasRoomToSpare).orElse(true);
   }
 
   private void end(Write ended) {
-    if (ended.part.state() == Future.State.SUCCESS && isSafe(ended.part.resultNow(), ended.epoch)) {
+    if (ended.awaitsColdCopies()) {
+      slowHolders = List.of();
+      late.putAll(ended.coldCopies);
+    } else if (ended.part.state() == Future.State.SUCCESS
+        && isSafe(ended.part.resultNow(), ended.epoch)) {
       slowHolders = List.of();
       commit(ended.part.resultNow().part(), ended.answers);
       return;
@@ -215,7 +271,7 @@ public final class AnswerWriter {
   /**
    * Partitions take turns, but for those with a holder that is down or may have held up a write.
    */
-  private int nextPartition() {
+  private ReplicaSet nextPartition() {
     List<ReplicaSet> candidates = new ArrayList<>(state.view().placement());
     Collections.rotate(candidates, --turn);
     ReplicaSet chosen =
@@ -223,9 +279,11 @@ public final class AnswerWriter {
             candidates,
             Comparator.comparing(
                     (ReplicaSet each) -> !each.holders().stream().allMatch(state.view()::isLive))
+                .thenComparing(each -> each.holders().stream().anyMatch(late::containsKey))
                 .thenComparingLong(
-                    each -> each.holders().stream().filter(slowHolders::contains).count()));
+                    each -> each.holders().stream().filter(slowHolders::contains).count())
+                .thenComparing(each -> each.cold().stream().anyMatch(late::containsKey)));
     slowHolders = chosen.holders();
-    return chosen.partition();
+    return chosen;
   }
 }

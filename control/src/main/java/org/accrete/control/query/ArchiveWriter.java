@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.ArchivedQueries;
 import org.accrete.control.state.Catalogue;
@@ -137,13 +138,17 @@ final class ArchiveWriter {
 
   private @Nullable Batch batch;
 
-  ArchiveWriter(LeaderContext context, WorkingState workingState) {
+  ArchiveWriter(LeaderContext context, WorkingState workingState, ReplicaTracker replicaTracker) {
     this.context = context;
     this.workingState = workingState;
     state = workingState.state();
     writer =
         new AnswerWriter(
-            context, workingState, IDLE_TABLE_MILLIS, LostDecisions.FIRST_ARCHIVE_ORDINAL);
+            context,
+            workingState,
+            replicaTracker,
+            IDLE_TABLE_MILLIS,
+            LostDecisions.FIRST_ARCHIVE_ORDINAL);
   }
 
   void offer(QueryOutcome outcome) {

@@ -87,7 +87,7 @@ public final class QueryManager implements ClusteringQueries {
     this.state = workingState.state();
     this.datasets = datasets;
     splitZeros = new SplitZeros(workingState.state(), datasets);
-    archiveWriter = new ArchiveWriter(context, workingState);
+    archiveWriter = new ArchiveWriter(context, workingState, replicaTracker);
     recipeLookups = new RecipeLookups(workingState, context.scheduler());
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);

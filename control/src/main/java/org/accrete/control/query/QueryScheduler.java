@@ -99,6 +99,7 @@ final class QueryScheduler {
         new SmallQueries(
             context,
             workingState,
+            replicaTracker,
             rebalancer,
             space,
             stages,

@@ -20,6 +20,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.CachedIndex;
@@ -75,6 +76,7 @@ final class SmallQueries {
   SmallQueries(
       LeaderContext context,
       WorkingState workingState,
+      ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
       SpaceManager space,
       StageLifecycle stages,
@@ -90,7 +92,7 @@ final class SmallQueries {
     state = workingState.state();
     plans = new FusedPlanCache(context, state);
     demand = new IndexDemand(workingState, context.fusedQueries().budgetRows());
-    writer = new AnswerWriter(context, workingState, IDLE_TABLE_MILLIS, 0);
+    writer = new AnswerWriter(context, workingState, replicaTracker, IDLE_TABLE_MILLIS, 0);
   }
 
   /** Takes on a query that has begun no stage, unless its answers must become tables. */

@@ -45,4 +45,10 @@ class KeptAnswerFiles implements FusedQueries {
     return CompletableFuture.completedFuture(
         new DurablePart(part, cluster.state().view().placement().get(partition).holders()));
   }
+
+  @Override
+  public CompletableFuture<DurablePart> copyTo(
+      NodeId node, AnswerFile file, long table, int partition, int ordinal) {
+    return publish(file, table, partition, ordinal);
+  }
 }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,12 +23,14 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.OpenAnswerTable;
+import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
@@ -56,6 +59,7 @@ class SmallQueriesTest {
 
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
+  private final Set<NodeId> silentColdReplicas = new HashSet<>();
   private final LeaderFixture cluster =
       new LeaderFixture(List.of(), each -> each.fusedQueries = new Nodes());
   private int requests;
@@ -203,6 +207,34 @@ class SmallQueriesTest {
   }
 
   @Test
+  void aSilentColdReplicaHoldsUpOneWriteAndIsThenGoneAround() {
+    long query = submit(1);
+    LeaderFixture.NODES.forEach(node -> silentColdReplicas.add(node.id()));
+    attempts.getLast().answer();
+    cluster.pass(20);
+    NodeId silent = replicasOf(writes.getFirst()).cold().getFirst();
+    silentColdReplicas.retainAll(Set.of(silent));
+    sync(writes.getFirst());
+    assertFalse(cluster.status(query).state().ended());
+    cluster.pass(500);
+    sync(writes.getLast());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+    IntStream.range(2, 10).forEach(this::answerAtOnce);
+    assertEquals(
+        List.of(writes.getFirst()),
+        writes.stream().filter(each -> replicasOf(each).allHolders().contains(silent)).toList());
+  }
+
+  @Test
+  void aColdReplicaThatIsNearlyFullIsNotWaitedFor() {
+    NodeId full = cluster.state().view().liveIds().getLast();
+    silentColdReplicas.add(full);
+    cluster.unusualDisks.put(full, new DiskUsage(95L << 30, 5L << 30, Optional.empty()));
+    IntStream.range(0, 8).forEach(this::answerAtOnce);
+    assertTrue(writes.stream().anyMatch(each -> replicasOf(each).cold().contains(full)));
+  }
+
+  @Test
   void aNewLeaderTriesAgain() {
     long query = submit(1);
     cluster.replaceLeader();
@@ -284,6 +316,14 @@ class SmallQueriesTest {
     return submit("out(%d).".formatted(fact));
   }
 
+  private void answerAtOnce(int fact) {
+    long query = submit(fact);
+    attempts.getLast().answer();
+    cluster.pass(20);
+    sync(writes.getLast());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+  }
+
   private void forget(long query) {
     cluster.ask(new LeaderRequest.Forget(LeaderFixture.ADA, query), LeaderReply.Done.class);
     cluster.pass(1_000);
@@ -321,7 +361,11 @@ class SmallQueriesTest {
   }
 
   private List<NodeId> holdersOf(Write write) {
-    return cluster.state().view().placement().get(write.part.partition()).holders();
+    return replicasOf(write).holders();
+  }
+
+  private ReplicaSet replicasOf(Write write) {
+    return cluster.state().view().placement().get(write.part.partition());
   }
 
   private final class Nodes implements FusedQueries {
@@ -351,6 +395,15 @@ class SmallQueriesTest {
           new Write(
               new Part(table, partition, ordinal, 1, file.bytes(), 0), new CompletableFuture<>()));
       return writes.getLast().synced;
+    }
+
+    @Override
+    public CompletableFuture<DurablePart> copyTo(
+        NodeId node, AnswerFile file, long table, int partition, int ordinal) {
+      return silentColdReplicas.contains(node)
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(
+              new DurablePart(writes.getLast().part, List.of(node)));
     }
   }
 }

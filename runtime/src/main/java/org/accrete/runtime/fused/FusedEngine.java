@@ -1,10 +1,12 @@
 package org.accrete.runtime.fused;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -13,6 +15,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.TableImage;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.FusedOrder;
@@ -92,12 +95,26 @@ public final class FusedEngine implements FusedQueries {
   @Override
   public CompletableFuture<DurablePart> publish(
       AnswerFile file, long table, int partition, int ordinal) {
-    return CompletableFuture.supplyAsync(() -> file.write(context.memory()), runner::execute)
-        .thenCompose(image ->
+    return store(
+        file,
+        image -> context.parts().publish(image.part(table, partition, ordinal), image.bytes()));
+  }
+
+  @Override
+  public CompletableFuture<DurablePart> copyTo(
+      NodeId node, AnswerFile file, long table, int partition, int ordinal) {
+    return store(
+        file,
+        image ->
             context
                 .parts()
-                .publish(image.part(table, partition, ordinal), image.bytes())
-                .whenComplete((_, _) -> image.close()));
+                .copyTo(List.of(node), image.part(table, partition, ordinal), image.bytes()));
+  }
+
+  private CompletableFuture<DurablePart> store(
+      AnswerFile file, Function<TableImage, CompletableFuture<DurablePart>> upload) {
+    return CompletableFuture.supplyAsync(() -> file.write(context.memory()), runner::execute)
+        .thenCompose(image -> upload.apply(image).whenComplete((_, _) -> image.close()));
   }
 
   /** Takes a frame of {@code Traffic.SMALL_QUERIES}. */

@@ -31,6 +31,12 @@ public interface FusedQueries {
             AnswerFile file, long table, int partition, int ordinal) {
           throw new UnsupportedOperationException();
         }
+
+        @Override
+        public CompletableFuture<DurablePart> copyTo(
+            NodeId node, AnswerFile file, long table, int partition, int ordinal) {
+          throw new UnsupportedOperationException();
+        }
       };
 
   /** How many stored rows a small query may read. If none, no query is small. */
@@ -47,4 +53,8 @@ public interface FusedQueries {
 
   /** Writes the file as a part of an open table, and syncs it on two hosts. */
   CompletableFuture<DurablePart> publish(AnswerFile file, long table, int partition, int ordinal);
+
+  /** Has one more node sync the same part, unless that node is down. */
+  CompletableFuture<DurablePart> copyTo(
+      NodeId node, AnswerFile file, long table, int partition, int ordinal);
 }

@@ -16,6 +16,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.FusedPlan;
@@ -42,6 +43,10 @@ final class SmallQueryDrills {
           drill("SMALL_QUERIES_LOSE_FRAMES", SmallQueryDrills::loseFrames),
           drill("SMALL_QUERIES_MEET_ROT", SmallQueryDrills::meetRot),
           drill("SMALL_ANSWERS_OUTLIVE_A_HOLDER", SmallQueryDrills::outliveAHolder),
+          new Drill(
+              "SMALL_ANSWER_OUTLIVES_TWO_HOLDERS",
+              SETTINGS.withCoordinators(5),
+              cluster -> new SmallQueryDrills(cluster).outliveTwoHolders()),
           drill("SMALL_QUERY_AFTER_CHANGES", SmallQueryDrills::afterChanges),
           drill("SMALL_QUERY_CHECKS_ALL_OF_ITS_INPUT", SmallQueryDrills::checksAllOfItsInput),
           drill("SMALL_QUERY_LEFT_TO_STAGES", SmallQueryDrills::leftToStages));
@@ -173,6 +178,35 @@ final class SmallQueryDrills {
     cluster.inject(FaultType.EMPTY_DISK, cluster.random().shuffled(holders).getFirst(), SECOND);
     cluster.advance(10 * SECOND);
     queries.forEach(cluster::finish);
+  }
+
+  /** They are destroyed as the answer is committed, and its cold replica has been a little slow. */
+  private void outliveTwoHolders() {
+    requireSmall(ask(1));
+    NodeId slow = cluster.random().pick(cluster.state().view().placement()).cold().getFirst();
+    for (int asked = 0; ; asked++) {
+      cluster.assertAtMost("answers that have another cold replica", asked, 100);
+      LinkOutage outage =
+          cluster
+              .network()
+              .outage(
+                  (from, to) -> to.equals(slow) && !from.equals(slow),
+                  Set.of(Traffic.PARTS),
+                  BlockedFrames.HELD);
+      cluster.timeline().after(150 * MILLISECOND, outage::heal);
+      long query = ask(1);
+      while (cluster.state().find(QueryOutcome.class, query).isEmpty()) {
+        cluster.awaitCommit(SECOND);
+      }
+      ClusterView view = cluster.state().view();
+      ReplicaSet replicas = view.placement().get(view.partitionOf(fileOf(query)));
+      if (replicas.cold().contains(slow)) {
+        cluster.destroy(replicas.holders());
+        requireSmall(query);
+        return;
+      }
+      cluster.advance(SECOND);
+    }
   }
 
   /** A plan that was cached must not outlive the tables that it was made for. */
