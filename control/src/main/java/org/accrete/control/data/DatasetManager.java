@@ -92,7 +92,7 @@ public final class DatasetManager {
     this.replicaTracker = replicaTracker;
     this.state = workingState.state();
     OlderFormats.upgrade(workingState);
-    unfound = new UnfoundData(state, replicaTracker);
+    unfound = new UnfoundData(workingState, replicaTracker);
     budget = new DatasetBudget(workingState, replicaTracker);
   }
 

@@ -1,14 +1,13 @@
 package org.accrete.control.data;
 
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LostDecisions;
@@ -22,30 +21,42 @@ import org.accrete.core.rows.RelationSchema;
  * <p>Invariant: their data sets gain nothing, so adopting such a record undoes no change.
  */
 public final class UnfoundData {
+  private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
 
-  /** Reports lapse with each report version, but a table that was found once has not been freed. */
-  private final Set<Long> found = new HashSet<>();
-
-  UnfoundData(Catalogue state, ReplicaTracker replicaTracker) {
-    this.state = state;
+  UnfoundData(WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.workingState = workingState;
+    this.state = workingState.state();
     this.replicaTracker = replicaTracker;
   }
 
-  /** Notes what the nodes now report, and says whether anything has still to be found. */
+  /** Records what the nodes now report, and says whether anything has still to be found. */
   public boolean search() {
-    Stream<Long> stored =
-        state.all(DatasetEntry.class).stream()
-            .flatMap(dataset -> dataset.relations().stream())
-            .flatMap(relation -> relation.allTables().stream());
-    Stream<Long> answered =
+    List<DatasetEntry> datasets = state.all(DatasetEntry.class);
+    List<Long> answered =
         state.all(QueryOutcome.class).stream()
             .flatMap(QueryOutcome::slices)
-            .map(slice -> slice.part().table());
-    List<Long> sought = unfound(Stream.concat(stored, answered).distinct());
-    sought.stream().filter(replicaTracker::isAvailable).forEach(found::add);
-    return !found.containsAll(sought);
+            .map(slice -> slice.part().table())
+            .toList();
+    Stream<Long> all = datasets.stream().flatMap(dataset -> dataset.tables().stream());
+    List<Long> found =
+        among(Stream.concat(all, answered.stream())).stream()
+            .filter(replicaTracker::isAvailable)
+            .toList();
+    if (!found.isEmpty()) {
+      workingState.put(state.get(LostDecisions.class, 0).withFound(found));
+    }
+    Stream<Long> stored =
+        datasets.stream()
+            .flatMap(dataset -> dataset.relations().stream())
+            .flatMap(relation -> relation.allTables().stream());
+    return !among(Stream.concat(stored, answered.stream())).isEmpty();
+  }
+
+  /** The tables that lost decisions may have freed: no node has them, or has had them since. */
+  public Set<Long> lost() {
+    return Set.copyOf(among(replicaTracker.unavailable().stream()));
   }
 
   void checkLoad(LoadRequest load) {
@@ -54,13 +65,15 @@ public final class UnfoundData {
 
   /** Refuses an addition to the data set, unless it replaces all that is missing there. */
   void checkAddition(String name, List<RelationSchema> replaced) {
-    if (state.count(LostDecisions.class) == 0 || !search()) {
+    if (state.count(LostDecisions.class) == 0) {
       return;
     }
     List<String> names = replaced.stream().map(RelationSchema::relation).toList();
     for (DatasetEntry version : state.versionsOf(name)) {
       for (DatasetEntry.StoredRelation relation : version.relations()) {
-        List<Long> tables = unfound(relation.allTables().stream());
+        List<Long> tables =
+            among(
+                relation.allTables().stream().filter(table -> !replicaTracker.isAvailable(table)));
         if (!tables.isEmpty() && (version.isTag() || !names.contains(relation.name()))) {
           throw refusal(version, relation.name(), tables);
         }
@@ -82,9 +95,16 @@ public final class UnfoundData {
                     version.isTag() ? "remove that tag" : "drop or replace that relation"));
   }
 
-  private List<Long> unfound(Stream<Long> tables) {
-    Optional<LostDecisions> gap = state.find(LostDecisions.class, 0);
-    long firstOwn = gap.map(LostDecisions::firstOwnTable).orElse(0L);
-    return tables.filter(each -> each < firstOwn && !found.contains(each)).toList();
+  /** Those of these tables that have yet to be found. */
+  public List<Long> among(Stream<Long> tables) {
+    LostDecisions gap = state.find(LostDecisions.class, 0).orElse(null);
+    if (gap == null) {
+      return List.of();
+    }
+    Set<Long> found = Set.copyOf(gap.found());
+    return tables
+        .filter(each -> each < gap.firstOwnTable() && !found.contains(each))
+        .distinct()
+        .toList();
   }
 }

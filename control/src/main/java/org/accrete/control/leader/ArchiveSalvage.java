@@ -3,8 +3,9 @@ package org.accrete.control.leader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.control.data.CatalogueGc;
-import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.data.UnfoundData;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.query.AnswerWriter;
 import org.accrete.control.state.ArchivedQueries;
@@ -18,23 +19,23 @@ import org.accrete.core.wire.StoredCodec;
 
 /**
  * After a recovery, finds the small answers that were archived after the log's end, and whose first
- * files were then freed. Of an archive it takes only the queries that the catalogue still has.
+ * files were then freed. Of an archive it takes only the queries whose files are still sought. One
+ * that has run again since the recovery has an answer of its own.
  */
 final class ArchiveSalvage {
   private record Candidate(AnswerFile.Slice records, List<Long> queries) {}
 
   private final WorkingState workingState;
   private final Catalogue state;
-  private final ReplicaTracker replicaTracker;
+  private final UnfoundData unfound;
   private final CatalogueGc catalogueGc;
 
   /** Only those that have a query of the catalogue. */
   private final List<Candidate> candidates = new ArrayList<>();
 
-  ArchiveSalvage(
-      WorkingState workingState, ReplicaTracker replicaTracker, CatalogueGc catalogueGc) {
+  ArchiveSalvage(WorkingState workingState, UnfoundData unfound, CatalogueGc catalogueGc) {
     this.workingState = workingState;
-    this.replicaTracker = replicaTracker;
+    this.unfound = unfound;
     this.catalogueGc = catalogueGc;
     state = workingState.state();
   }
@@ -54,19 +55,22 @@ final class ArchiveSalvage {
   }
 
   void step() {
-    Set<Long> lost = replicaTracker.unavailable();
+    Set<Long> lost = unfound.lost();
     for (Candidate candidate : List.copyOf(candidates)) {
       List<QueryOutcome> outcomes =
           candidate.queries.stream()
               .flatMap(query -> state.find(QueryOutcome.class, query).stream())
+              .filter(outcome -> !unfound.among(tablesOf(outcome)).isEmpty())
               .toList();
-      if (outcomes.stream()
-          .flatMap(QueryOutcome::slices)
-          .anyMatch(slice -> lost.contains(slice.part().table()))) {
+      if (outcomes.stream().flatMap(ArchiveSalvage::tablesOf).anyMatch(lost::contains)) {
         candidates.remove(candidate);
         adopt(candidate.records, outcomes);
       }
     }
+  }
+
+  private static Stream<Long> tablesOf(QueryOutcome outcome) {
+    return outcome.slices().map(slice -> slice.part().table());
   }
 
   private void adopt(AnswerFile.Slice records, List<QueryOutcome> outcomes) {

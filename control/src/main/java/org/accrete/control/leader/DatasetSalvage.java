@@ -106,7 +106,7 @@ final class DatasetSalvage {
     read(gap);
     candidates.values().removeIf(each -> isOvertaken(each, gap));
     if (unread.isEmpty()) {
-      Set<Long> lost = replicaTracker.unavailable();
+      Set<Long> lost = unfound.lost();
       candidates.values().stream()
           .filter(each -> tablesOf(each.dataset()).anyMatch(lost::contains))
           .toList()
@@ -155,9 +155,7 @@ final class DatasetSalvage {
   private boolean isDecided() {
     return state.view().liveIds().stream().allMatch(replicaTracker::knows)
         && unread.isEmpty()
-        && candidates.keySet().stream()
-            .flatMap(this::tablesOf)
-            .allMatch(replicaTracker::isAvailable);
+        && unfound.among(candidates.keySet().stream().flatMap(this::tablesOf)).isEmpty();
   }
 
   private Stream<Long> tablesOf(String dataset) {

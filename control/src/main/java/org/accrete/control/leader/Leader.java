@@ -119,7 +119,7 @@ public final class Leader {
             workingState,
             replicaTracker,
             datasets.unfound(),
-            new ArchiveSalvage(workingState, replicaTracker, catalogueGc),
+            new ArchiveSalvage(workingState, datasets.unfound(), catalogueGc),
             loads,
             queries);
     reads = new RelationReads(workingState, datasets);

@@ -1,5 +1,7 @@
 package org.accrete.control.state;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.wire.Tag;
@@ -11,10 +13,14 @@ import org.accrete.core.wire.Tag;
  * @param firstLostTable the lowest id that the log had not issued
  * @param firstOwnTable the lowest that this cluster issues
  * @param lastFormerVersion this cluster's own versions are higher
+ * @param found the former tables that have been seen whole since, and so had not been freed
  */
 @Tag(74)
 public record LostDecisions(
-    @Tag(1) long firstLostTable, @Tag(2) long firstOwnTable, @Tag(3) long lastFormerVersion)
+    @Tag(1) long firstLostTable,
+    @Tag(2) long firstOwnTable,
+    @Tag(3) long lastFormerVersion,
+    @Tag(4) List<Long> found)
     implements CatalogueEntry {
   private static final int ORDINALS = 64;
 
@@ -23,6 +29,15 @@ public record LostDecisions(
 
   /** The same for {@link ArchivedQueries}. */
   public static final int FIRST_ARCHIVE_ORDINAL = FIRST_RECORD_ORDINAL + ORDINALS;
+
+  public LostDecisions(long firstLostTable, long firstOwnTable, long lastFormerVersion) {
+    this(firstLostTable, firstOwnTable, lastFormerVersion, List.of());
+  }
+
+  public LostDecisions withFound(List<Long> tables) {
+    List<Long> all = Stream.concat(found.stream(), tables.stream()).toList();
+    return new LostDecisions(firstLostTable, firstOwnTable, lastFormerVersion, all);
+  }
 
   /** No block of a load may have one of those ordinals. */
   public static boolean reserves(int ordinal) {

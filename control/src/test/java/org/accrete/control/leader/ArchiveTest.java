@@ -47,22 +47,28 @@ class ArchiveTest {
   private final LeaderFixture cluster =
       new LeaderFixture(List.of(), each -> each.fusedQueries = new Nodes(each));
   private final List<Long> queries = new ArrayList<>();
+
+  /** It ends while the query after the early ones is running. */
   private final ByteArrayOutputStream earlyLog = new ByteArrayOutputStream();
+
+  private boolean nodesAreSilent;
 
   @BeforeEach
   void runTheScript() throws IOException {
     for (int number = 0; number < QUERIES; number++) {
+      nodesAreSilent = number == EARLY_QUERIES;
       long query = submit(number);
+      if (nodesAreSilent) {
+        cluster.committedState.snapshot(earlyLog);
+        nodesAreSilent = false;
+        cluster.pass(1_000);
+      }
       cluster.pass(20);
       var _ =
           cluster.deliver(
               new LeaderRequest.Await(query, 1_000_000_000),
               Optional.of(Origin.of(LeaderFixture.ADA, 1)));
       queries.add(query);
-      if (queries.size() == EARLY_QUERIES) {
-        cluster.pass(1_000);
-        cluster.committedState.snapshot(earlyLog);
-      }
     }
     cluster.pass(80_000);
   }
@@ -128,11 +134,14 @@ class ArchiveTest {
             new IdCounters(10_000, 10_000, 10_000)),
         List.of());
     cluster.pass(20_000);
+    long repeated = queries.get(EARLY_QUERIES);
+    QueryOutcome ownOutcome = cluster.state().get(QueryOutcome.class, repeated);
     cluster.unknownRecords =
         cluster.answerFiles.keySet().stream().filter(LostDecisions::seeks).toList();
     cluster.pass(20_000);
 
     assertAnswers(EARLY_QUERIES);
+    assertEquals(Optional.of(ownOutcome), cluster.state().find(QueryOutcome.class, repeated));
     assertEquals(0, cluster.state().count(LostDecisions.class));
   }
 
@@ -191,12 +200,14 @@ class ArchiveTest {
     @Override
     public CompletableFuture<FusedOutcome> run(
         NodeId node, FusedOrder.Plan plan, FusedOrder order) {
-      return CompletableFuture.completedFuture(
-          new FusedOutcome.Answered(
-              Map.of("out", new FusedOutcome.Relation(answer(queries.size()), 1, 7)),
-              List.of(),
-              Collections.nCopies(plan.fused().stage().stores().size(), 1L),
-              StageUsage.NONE));
+      return nodesAreSilent
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(
+              new FusedOutcome.Answered(
+                  Map.of("out", new FusedOutcome.Relation(answer(queries.size()), 1, 7)),
+                  List.of(),
+                  Collections.nCopies(plan.fused().stage().stores().size(), 1L),
+                  StageUsage.NONE));
     }
   }
 }

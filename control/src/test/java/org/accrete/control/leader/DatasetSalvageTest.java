@@ -122,13 +122,38 @@ class DatasetSalvageTest extends QueryScenario {
   }
 
   @Test
-  void aLoadWaitsWhileANewLeaderHasYetToFindItsDataSet() {
+  void anOutageDoesNotBringForwardADataSetThatWasFoundWhole() {
+    long own = cluster.load("sea", 10);
+    long heir = recoverWithoutHeir();
+    DatasetEntry sea = cluster.state().find(DatasetEntry.class, "sea").orElseThrow();
+    List<CatalogueEntry> later =
+        List.of(sea.withRewritten(sea.find("edge").orElseThrow().in(List.of(heir))));
+    cluster.answerFiles.put(RECORD, new DatasetRecord.Contents("sea", 1_000, 4, later).encode());
+    reportRecord();
+
+    cluster.unavailable.add(own);
+    cluster.replaceLeader();
+    cluster.pass(20_000);
+    assertEquals(List.of(own), cluster.segmentsOf("sea"));
+  }
+
+  @Test
+  void aNewLeaderNeedNotFindADataSetAgain() {
     cluster.load("sea", 10);
     recoverWithoutHeir();
     long load = cluster.beginLoad("sea", true);
-    cluster.putBlock(load, 0, 10);
     cluster.lacking.addAll(cluster.segmentsOf("sea"));
     cluster.replaceLeader();
+    commit(load);
+  }
+
+  @Test
+  void aLoadThatTheLogLeftOpenWaitsUntilItsDataSetIsFound() {
+    cluster.load("sea", 10);
+    long load = cluster.beginLoad("sea", true);
+    cluster.putBlock(load, 0, 10);
+    cluster.lacking.addAll(cluster.segmentsOf("sea"));
+    recoverWithoutHeir();
     LeaderRequest commit = new LeaderRequest.CommitLoad(LeaderFixture.ADA, load, 1);
     assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(commit).kind());
 
