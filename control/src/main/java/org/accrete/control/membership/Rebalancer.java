@@ -107,9 +107,7 @@ public final class Rebalancer {
 
   /** Does nothing unless the cluster is idle and has every copy. */
   private void repartition() {
-    if (mayRepartition()
-        && Repartitioning.begunWork(state).isEmpty()
-        && replicaTracker.underReplicated() == 0) {
+    if (mayRepartition() && Repartitioning.begunWork(state).isEmpty() && hasFilesToRepartition()) {
       awaitsIdleMoment = false;
       pause.end();
       int before = state.view().placement().size();
@@ -120,6 +118,14 @@ public final class Rebalancer {
           "the cluster has changed its size, and has %d partitions in place of %d"
               .formatted(state.view().placement().size(), before));
     }
+  }
+
+  /** Lost parts hold nothing up, unless they show that a cluster is starting and not shrinking. */
+  private boolean hasFilesToRepartition() {
+    return replicaTracker.underReplicated() == 0
+        && (replicaTracker.incomplete() == 0
+            || !Repartitioning.areTooMany(partitions(), state.view().live())
+            || state.members().stream().allMatch(each -> each.live() || each.draining()));
   }
 
   private Optional<FixedPartitions> fixed() {
@@ -154,7 +160,7 @@ public final class Rebalancer {
 
   private void followPause(long now) {
     if (awaitsIdleMoment && now - handovers.targetChosenAtMillis() >= STEADY_MILLIS) {
-      pause.follow(Repartitioning.begunWork(state), replicaTracker.underReplicated() == 0, now);
+      pause.follow(Repartitioning.begunWork(state), hasFilesToRepartition(), now);
       if (pause.isOn()) {
         repartition();
       }

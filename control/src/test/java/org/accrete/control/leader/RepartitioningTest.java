@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.message.LeaderReply;
@@ -135,6 +137,23 @@ class RepartitioningTest extends QueryScenario {
     cluster.partitions = 0;
     takeOverAfter(List.of(), List.of(new FixedPartitions(4).key()));
     return running;
+  }
+
+  @Test
+  void aClusterThatStartsSlowlyIsNotTakenForOneThatHasShrunk() {
+    LeaderFixture large = new LeaderFixture(List.of(), each -> each.partitions = 256);
+    large.unavailable.add(large.load("sky", 10));
+    large.partial = IntStream.range(0, 256).boxed().collect(Collectors.toSet());
+    large.kill(3);
+    large.partitions = 0;
+    takeOverAfter(large, List.of(), List.of(new FixedPartitions(256).key()));
+    large.pass(30_000);
+    assertEquals(256, large.state().view().placement().size());
+
+    large.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    large.pass(30_000);
+    assertNotEquals(256, large.state().view().placement().size());
   }
 
   @Test
