@@ -53,6 +53,7 @@ paths:
   /api/v1/tokens:
     post:
       summary: Make a token for an analyst (operator only)
+      parameters: [*requestId]
       requestBody:
         content:
           application/json:

@@ -80,7 +80,7 @@ public final class Client {
   }
 
   public AccessToken token(AccessToken.Request wanted) {
-    return connection.call(ApiRequest.post("tokens", wanted), AccessToken.class);
+    return connection.call(ApiRequest.post("tokens", wanted).withNewId(), AccessToken.class);
   }
 
   public void revoke(AccessToken.Revoke which) {

@@ -76,6 +76,17 @@ class AccessTest {
     assertEquals(200, status(2, mint("ada")));
   }
 
+  @Test
+  void aRequestForATokenThatIsRepeatedAfterARevocationLetsNobodyIn() throws Exception {
+    String path = "/api/v1/tokens?request_id=once";
+    AccessToken.Request wanted = new AccessToken.Request("grace", null);
+    String token = nodes.post(0, path, wanted, AccessToken.class).token();
+    nodes.post(0, "/api/v1/tokens/revoke", new AccessToken.Revoke(null, "grace"), Object.class);
+
+    assertEquals(token, nodes.post(1, path, wanted, AccessToken.class).token());
+    awaitRefusal(token);
+  }
+
   /** Release 0.1.0 took a serial number from its node's clock, and did not log it. */
   @Test
   void anAnalystsRevocationCoversAnOlderReleasesTokenFromAFastClock() throws Exception {

@@ -64,6 +64,10 @@ public record ClusterPolicy(
         change.newSerial().map(this::unusedFrom).orElse(lastSerial));
   }
 
+  public ClusterPolicy withLastSerial(long serial) {
+    return new ClusterPolicy(maxTimeMillis, maxQuotaBytes, revoked, serial);
+  }
+
   private long unusedFrom(long serial) {
     long used = revoked.stream().mapToLong(Revocation::lastSerial).reduce(lastSerial, Math::max);
     return Math.max(serial, used + 1);

@@ -28,6 +28,8 @@ record Change(Caller caller, Success success, String receipt, String digest, boo
     NEEDS_RECEIPT,
     /** It writes its own receipt, with the number of the query or load that it began. */
     WRITES_RECEIPT,
+    /** The ledger writes a receipt, with the serial number of the token that it made. */
+    ISSUES_SERIAL,
     /** It ends a query, or a step of a load, whose number is never used again. */
     IDEMPOTENT
   }
@@ -56,9 +58,15 @@ record Change(Caller caller, Success success, String receipt, String digest, boo
           named("drop-views", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
       case LeaderRequest.Drain r ->
           namedByOrigin(r.draining() ? "drain" : "undrain", r.caller(), NEEDS_RECEIPT, origin);
-      // A copy of a request for a serial number only wastes one.
       case LeaderRequest.ChangePolicy r when r.change().newSerial().isEmpty() ->
           namedByOrigin(verb(r.change()), r.caller(), NEEDS_RECEIPT, origin);
+      // Requests for different tokens must not share a serial number, even if they share an id.
+      case LeaderRequest.ChangePolicy r ->
+          namedByOrigin(
+              "token-" + origin.map(Origin::digest).orElse(""),
+              r.caller(),
+              Success.ISSUES_SERIAL,
+              origin);
       case LeaderRequest.CommitLoad r -> namedByOrigin("commit", r.caller(), IDEMPOTENT, origin);
       case LeaderRequest.CloseLoad r -> namedByOrigin("close", r.caller(), IDEMPOTENT, origin);
       case LeaderRequest.AbortLoad r -> namedByOrigin("abort", r.caller(), IDEMPOTENT, origin);

@@ -299,6 +299,8 @@ public final class Leader {
           LeaderRequest.BeginReplacement _,
           LeaderRequest.BeginSnapshotDrop _ ->
           new LeaderReply.Begun(id);
+      case LeaderRequest.ChangePolicy r when r.change().newSerial().isPresent() ->
+          new LeaderReply.Policy(workingState.state().policy().withLastSerial(id));
       case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
       default -> new LeaderReply.Done();
     };

@@ -116,7 +116,7 @@ final class RequestLedger {
       if (outcome.orElse(null) instanceof LeaderReply.Refused(Refusal.Kind kind, String message)) {
         throw refuse(change, new Refusal(kind, message));
       }
-      outcome.ifPresent(_ -> succeed(change));
+      outcome.ifPresent(done -> succeed(change, done));
       return outcome;
     }
   }
@@ -137,10 +137,14 @@ final class RequestLedger {
         .findFirst();
   }
 
-  private void succeed(Change change) {
+  private void succeed(Change change, LeaderReply reply) {
     underWay.remove(change.receipt());
     if (change.success() == Change.Success.NEEDS_RECEIPT) {
       workingState.put(change.mark(new RequestReceipt(change.receipt(), 0, workingState.millis())));
+    } else if (change.success() == Change.Success.ISSUES_SERIAL) {
+      long serial = ((LeaderReply.Policy) reply).policy().lastSerial();
+      workingState.put(
+          change.mark(new RequestReceipt(change.receipt(), serial, workingState.millis())));
     } else {
       receiptOf(change).map(change::mark).ifPresent(workingState::put);
     }

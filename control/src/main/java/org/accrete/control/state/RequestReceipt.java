@@ -8,7 +8,7 @@ import org.accrete.core.wire.Tag;
 /**
  * How a request ended, so that repeating it does nothing.
  *
- * @param id the query or load that it began, if any
+ * @param id the query or load that it began, or its token's serial number, if any
  * @param fingerprint of the request's id and text, for {@link SpentRequests}; 0 if it needs none
  * @param harmless whether it is a query that saves nothing
  */

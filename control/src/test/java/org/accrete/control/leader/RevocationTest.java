@@ -2,10 +2,14 @@ package org.accrete.control.leader;
 
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
@@ -41,6 +45,25 @@ class RevocationTest extends QueryScenario {
     revoke(0, 0);
     ClusterPolicy policy = revoke(leaked, leaked);
     assertDoesNotThrow(() -> policy.checkToken(ADA, other));
+  }
+
+  @Test
+  void aRepeatedRequestGivesATokenThatIsStillRevoked() {
+    long first = mintAs("same", SLOW_CLOCK);
+    revoke(0, SLOW_CLOCK);
+    long other = mintAs("other", FAST_CLOCK);
+    cluster.replaceLeader();
+
+    assertEquals(List.of(first, other), List.of(mintAs("same", FAST_CLOCK), mintAs("other", 0)));
+  }
+
+  private long mintAs(String requestId, long clock) {
+    var reply =
+        cluster.deliver(
+            new LeaderRequest.ChangePolicy(Caller.OPERATOR, PolicyChange.ofNewToken(clock)),
+            Optional.of(Origin.of(Caller.OPERATOR, 1).withRequestId(requestId).withDigest("text")));
+    cluster.pass(50);
+    return ((LeaderReply.Policy) reply.get().orElseThrow()).policy().lastSerial();
   }
 
   private long mint(long clock) {

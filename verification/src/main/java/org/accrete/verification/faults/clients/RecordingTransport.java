@@ -72,7 +72,7 @@ record RecordingTransport(String analyst, ClientTransport transport, Recorder re
             target,
             text(request.contentType(), request.body()),
             status,
-            target.equals("tokens") ? "a secret" : reply));
+            target.startsWith("tokens?") ? "a secret" : reply));
   }
 
   private static String text(String contentType, byte[] body) {
