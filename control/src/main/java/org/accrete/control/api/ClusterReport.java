@@ -111,7 +111,8 @@ public record ClusterReport(
   /**
    * The state of the coordinators.
    *
-   * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
+   * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out or
+   *     over their {@code --disk}
    */
   public record Coordination(
       String clusterId, int coordinators, int voting, List<String> warnings) {}

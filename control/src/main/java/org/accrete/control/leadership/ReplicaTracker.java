@@ -216,6 +216,19 @@ public final class ReplicaTracker {
     return reports.keySet().stream().filter(this::lacksRoom).findFirst();
   }
 
+  /** Names one live node whose tables and log exceed their limit, if any do. */
+  public List<String> diskLimitWarnings() {
+    return state.view().liveIds().stream()
+        .filter(node -> disk(node).filter(DiskUsage::isOverLimit).isPresent())
+        .limit(1)
+        .map(node ->
+            "node "
+                + node
+                + " holds more than its --disk allows, and can store nothing; drop data sets or"
+                + " queries, or give it more --disk")
+        .toList();
+  }
+
   /** What is missing, for a user who is waiting for a table to be safe or available. */
   public String describeDownNodes() {
     List<String> down =

@@ -285,7 +285,11 @@ public final class MembershipManager {
         HistoryPosition.format(state.history().cluster()),
         coordinatorReplacer.wanted(voters.members()),
         voters.members().size() - coordinatorReplacer.absent(voters).size(),
-        Stream.concat(coordinatorReplacer.warnings().stream(), refusedNodes.warnings().stream())
+        Stream.of(
+                coordinatorReplacer.warnings(),
+                refusedNodes.warnings(),
+                replicaTracker.diskLimitWarnings())
+            .flatMap(List::stream)
             .toList());
   }
 
