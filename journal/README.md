@@ -164,6 +164,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |
 | [`CoordinatorLimitsTest` could fail by chance](bugs/survivor-steps-down-late.md) | fixed |
 | [a small answer was acknowledged before its third copy](bugs/small-answer-on-two-hosts.md) | fixed |
+| [a recovered cluster took an outage for a lost decision](bugs/recover-forgets-what-it-found.md) | fixed |
+| [a cluster that started slowly was taken for one that had shrunk](bugs/slow-start-repartitions.md) | fixed |
+| [a repeated request for a token outlived a revocation](bugs/repeated-request-for-a-token.md) | fixed |
+| [disks over their limit gave no warning, and refuse `drop --snapshots`](bugs/snapshots-stay-on-full-disks.md) | the first is fixed |
 | [an HDF5 attribute was read from outside the chosen group](bugs/attribute-outside-its-group.md) | fixed |
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
 | [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |
