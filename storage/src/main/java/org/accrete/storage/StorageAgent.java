@@ -157,7 +157,7 @@ final class StorageAgent implements Agent {
 
   /** Safe for any thread. */
   void keepBelow(long table) {
-    gc.keepBelow(table);
+    view.keepBelow(table);
   }
 
   void update(Manifest next) {

@@ -55,6 +55,23 @@ class RepairTest {
     assertTrue(cluster.addressed.contains(cluster.node(3).id));
   }
 
+  /**
+   * As a recovered cluster reads a record that its log lacks, and that lies by a later placement.
+   */
+  @Test
+  void aDeadFileThatIsKeptCanBeReadFromAnyNode() {
+    cluster.place(0, 1);
+    Part record = cluster.commit(3_000);
+    cluster.members.forEach(member -> member.storage.keepBelow(record.table() + 1));
+    cluster.committed.remove(record.table());
+    cluster.place(2, 3);
+    cluster.runFor(10);
+
+    try (PartLease lease = cluster.await(cluster.node(2).storage.read(record))) {
+      assertEquals(-1, lease.bytes().mismatch(cluster.bytes(record)));
+    }
+  }
+
   @Test
   void aSickNodeIsAskedOnlyForItsLastCopies() {
     cluster.sick.add(cluster.node(0).id);

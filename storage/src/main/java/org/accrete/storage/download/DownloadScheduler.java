@@ -85,7 +85,7 @@ public final class DownloadScheduler {
         now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
     boolean readerWaits = false;
     for (Download download : all) {
-      if (view.isDead(download.part())) {
+      if (view.isGarbage(download.part())) {
         download.cancel("table " + download.part().table() + " has been dropped");
       }
       int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;

@@ -43,16 +43,15 @@ final class ReplicaSearch {
   }
 
   void advance() {
-    boolean denied = awaited.isEmpty() && !askedAll && view.isCommitted(part);
+    boolean mayBeAnywhere = view.isCommitted(part) || view.isKeptDead(part);
+    boolean denied = awaited.isEmpty() && !askedAll && mayBeAnywhere;
     if (rounds > 0 && !denied && io.nanos() - nextRoundNanos < 0) {
       return;
     }
     int mostRounds =
         ROUNDS_FOR_REPLICAS + ClusterSize.resendMultiplier(view.manifest().hosts().size());
     askedAll =
-        rounds > 0
-            && (askedAll || awaited.isEmpty() || rounds >= mostRounds)
-            && view.isCommitted(part);
+        rounds > 0 && (askedAll || awaited.isEmpty() || rounds >= mostRounds) && mayBeAnywhere;
     awaited.clear();
     awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.allReplicas(part));
     awaited.remove(io.self());

@@ -39,7 +39,6 @@ public final class ReplicaGc {
   private long sweptNanos;
   private long sweeps;
   private long round;
-  private volatile long keptBelow;
 
   public ReplicaGc(StorageIo io, ManifestView view, LocalParts local) {
     this.io = io;
@@ -48,25 +47,18 @@ public final class ReplicaGc {
     this.sweptNanos = io.nanos();
   }
 
-  /** Spares the dead files of tables with lower ids. Safe for any thread. */
-  public void keepBelow(long table) {
-    keptBelow = table;
-  }
-
   /** The dead files that are spared. */
   public List<Part> kept() {
-    return keptBelow == 0
+    return !view.keepsDeadFiles()
         ? List.of()
-        : local.olderThan(0).stream()
-            .filter(part -> view.isDead(part) && part.table() < keptBelow)
-            .toList();
+        : local.olderThan(0).stream().filter(view::isKeptDead).toList();
   }
 
   public void advance() {
     if (io.nanos() - sweptNanos >= SWEEP_NANOS) {
       sweptNanos = io.nanos();
       local.olderThan(0).stream()
-          .filter(part -> view.isDead(part) && part.table() >= keptBelow)
+          .filter(view::isGarbage)
           .limit(MAX_PER_SWEEP)
           .forEach(local::remove);
       if (++sweeps % SWEEPS_PER_ROUND == 0) {

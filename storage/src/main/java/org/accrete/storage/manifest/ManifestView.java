@@ -24,6 +24,7 @@ public final class ManifestView {
   private final Map<Long, Map<Integer, Set<Part>>> listings = new HashMap<>();
 
   private Manifest manifest = Manifest.UNKNOWN;
+  private volatile long keptBelow;
   private Set<Integer> placed = Set.of();
   private Set<Integer> placedCold = Set.of();
 
@@ -158,6 +159,25 @@ public final class ManifestView {
     return part.table() < manifest.nextTable()
         && !manifest.open().contains(part.table())
         && !isCommitted(part);
+  }
+
+  /** Spares the dead files of tables with lower ids. Safe for any thread. */
+  public void keepBelow(long table) {
+    keptBelow = table;
+  }
+
+  public boolean keepsDeadFiles() {
+    return keptBelow > 0;
+  }
+
+  /** Whether the part is dead, but a recovered cluster keeps its files, and may read them. */
+  public boolean isKeptDead(Part part) {
+    return part.table() < keptBelow && isDead(part);
+  }
+
+  /** Whether the part is dead, and its files may go. */
+  public boolean isGarbage(Part part) {
+    return part.table() >= keptBelow && isDead(part);
   }
 
   /** The partition's owner and backups that are up. */
