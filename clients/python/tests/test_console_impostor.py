@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import json
 import os
 import signal
 import threading
@@ -142,3 +143,77 @@ def test_a_reload_outlives_a_restart_of_its_node(browser: Any, tmp_path: Path) -
         browser.driver.refresh()
         browser.sees("#health", "1 of 1")
         browser.sees("#user", "operator")
+
+
+def test_no_other_page_finds_a_draft_in_the_tab(browser: Any, plain: Any, tmp_path: Path) -> None:
+    (tmp_path / "other.html").write_text("<title>Another user's file</title>")
+    browser.sign_in(plain)
+    browser.click("New query")
+    browser.write("?- discovery = 1.")
+    browser.sees(".verdict", "gives")
+
+    browser.driver.get((tmp_path / "other.html").as_uri())
+    seen = browser.driver.execute_script(STORED)
+    assert "discovery" not in seen and b"discovery".hex() not in seen
+
+    browser.driver.back()
+    browser.driver.refresh()
+    browser.sees(".cm-content", "discovery")
+    browser.sign_in(plain)
+    browser.click("New query")
+    browser.sees(".cm-content", "discovery")
+
+
+def test_no_other_page_learns_the_pad_from_the_tabs_history(
+    browser: Any, plain: Any, tmp_path: Path
+) -> None:
+    (tmp_path / "other.html").write_text("<title>Another user's file</title>")
+    link = browser.sign_in(plain)
+    for page, sign in (("New query", ".cm-content"), ("Cluster", ".node"), ("Cluster", ".node")):
+        browser.click(page)
+        browser.sees(sign)
+        browser.driver.refresh()
+        browser.sees(sign)
+        browser.driver.get((tmp_path / "other.html").as_uri())
+        entries = browser.driver.execute_script(EARLIER_ENTRIES)
+        assert {url.split("#")[0] for url, _ in entries} <= {link.split("#")[0]}
+        assert not any(state for _, state in entries)
+        browser.driver.back()
+        browser.sees(sign)
+
+
+EARLIER_ENTRIES = """
+  const earlier = navigation.entries().slice(0, navigation.currentEntry.index);
+  return earlier.map((each) => [each.url, each.getState() ?? history.state]);
+"""
+
+REPLACE_THE_NODES = """
+  const [key] = Object.entries(sessionStorage).find(([, value]) => value.startsWith("["));
+  sessionStorage.setItem(key, arguments[0]);
+"""
+
+NOTE_REQUESTS = """
+  const send = fetch;
+  window.asked = [];
+  window.fetch = (url, request) => (asked.push(String(url)), send(url, request));
+"""
+
+
+def test_no_other_page_can_name_a_node_that_would_get_the_whole_token(
+    browser: Any, tmp_path: Path
+) -> None:
+    (tmp_path / "other.html").write_text("<title>Another user's file</title>")
+    with running(tmp_path / "cluster", 1) as cluster:
+        browser.sign_in(cluster)
+        node = cluster.status()["nodes"][0]
+        browser.driver.get((tmp_path / "other.html").as_uri())
+        nodes = json.dumps([f"https://{node['id']}", node["id"]])
+        browser.driver.execute_script(REPLACE_THE_NODES, nodes)
+        with taking_over(node):
+            script = {"source": NOTE_REQUESTS}
+            browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", script)
+            browser.driver.back()
+            browser.driver.refresh()
+            browser.sees("#trouble", "cannot answer")
+            asked = browser.driver.execute_script("return asked")
+    assert {url.split(":")[0] for url in asked} == {"http"}

@@ -20,11 +20,14 @@ export const home =
     ? `http://${new URLSearchParams(location.search).get("node")}`
     : location.origin;
 
-const NODES_KEY = `nodes of ${home}`;
+const NODES_KEY = `addresses of ${home}`;
+
+/** Any file can write the stored nodes, so they cannot choose TLS, where the whole token is sent. */
+const originOf = (node) => `${new URL(home).protocol}//${node}`;
 
 /** Those that failed come last. */
 const origins = new Set(
-  [home, ...(JSON.parse(sessionStorage.getItem(NODES_KEY)) ?? [])].filter(
+  [home, ...(JSON.parse(sessionStorage.getItem(NODES_KEY)) ?? []).map(originOf)].filter(
     (origin) => origin === location.origin || isSafeToAsk(origin),
   ),
 );
@@ -58,8 +61,8 @@ export const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).joi
 
 export async function survey() {
   const cluster = await get("cluster");
-  const named = cluster.nodes.map((node) => `${new URL(home).protocol}//${node.id}`);
-  for (const origin of named.filter(isSafeToAsk)) origins.add(origin);
+  const named = cluster.nodes.map((node) => node.id);
+  for (const origin of named.map(originOf).filter(isSafeToAsk)) origins.add(origin);
   sessionStorage.setItem(NODES_KEY, JSON.stringify(named));
   return cluster;
 }

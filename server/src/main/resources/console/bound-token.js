@@ -5,6 +5,8 @@ import { hex, utf8 } from "./checksum.js";
 
 const LOOPBACK = /^(127(\.\d+){3}|\[::1\])$/;
 
+const IV_BYTES = 12;
+
 /** The address to which a token for this origin is bound, unless it is sent as it is. */
 function boundAddress(origin) {
   const { protocol, hostname, port } = new URL(origin);
@@ -35,18 +37,28 @@ async function bind(token, address, nonce) {
 export async function concealed(token, bound, url, request) {
   if (!token || !boundAddress(url.origin)) return { url, request };
 
-  const secret = await hmac(token, `encrypt ${bound}`);
-  const key = await crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt"]);
+  const key = await keyFrom(token, `encrypt ${bound}`);
   const target = hex(await encrypt(key, url.pathname + url.search));
   const headers = { ...request.headers, "Accrete-Target": target };
   const body = request.body && (await encrypt(key, request.body));
   return { url: `${url.origin}/api/v1/encrypted`, request: { ...request, headers, body } };
 }
 
-async function encrypt(key, text) {
-  const iv = crypto.getRandomValues(new Uint8Array(12));
+export async function keyFrom(token, purpose) {
+  const secret = await hmac(token, purpose);
+  return crypto.subtle.importKey("raw", secret, "AES-GCM", false, ["encrypt", "decrypt"]);
+}
+
+export async function encrypt(key, text) {
+  const iv = crypto.getRandomValues(new Uint8Array(IV_BYTES));
   const encrypted = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, utf8(text));
   return new Blob([iv, encrypted]).arrayBuffer();
+}
+
+export async function decrypt(key, bytes) {
+  const algorithm = { name: "AES-GCM", iv: bytes.subarray(0, IV_BYTES) };
+  const decrypted = await crypto.subtle.decrypt(algorithm, key, bytes.subarray(IV_BYTES));
+  return new TextDecoder().decode(decrypted);
 }
 
 /** The second half of a link's code is the token's signature of the first. */

@@ -6,6 +6,7 @@ import { datasetPage } from "./dataset.js";
 import { badge, fitTables, patch } from "./dom.js";
 import { editorPage } from "./editor/page.js";
 import { health, overviewPage } from "./overview.js";
+import { unlock } from "./private-storage.js";
 import { queryPage } from "./query/page.js";
 import { signInPage } from "./sign-in.js";
 
@@ -28,6 +29,7 @@ async function route() {
       if (!token.get()) return show(signInPage(route, error.message));
     }
   }
+  if (token.get()) await unlock(token.get());
   const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
   const [, dataset] = location.hash.match(/^#\/datasets\/([\w.@-]+)$/) ?? [];
   if (!token.get()) show(signInPage(route));

@@ -1,6 +1,7 @@
 // What is being written. It outlasts a reload, and a visit to another page.
 
 import { get } from "../api.js";
+import { keepPrivately, privateText } from "../private-storage.js";
 
 /**
  * Nothing that stands in for a data set's rows or a program's outputs. `missing` says which facts a
@@ -31,7 +32,7 @@ const MOST_VISITS = 50;
 
 /** The latest draft, with which a new visit to the editor begins. */
 export const draft = {
-  get: () => ({ ...BLANK, ...JSON.parse(sessionStorage.getItem("draft")) }),
+  get: () => ({ ...BLANK, ...JSON.parse(privateText("draft")) }),
   change(fields) {
     const text = JSON.stringify({ ...draft.get(), ...fields });
     store("draft", text);
@@ -42,26 +43,22 @@ export const draft = {
 /** Each visit to the editor in the tab's history has its own draft, which Back brings back. */
 export function enterEditor() {
   if (history.state?.visit) {
-    store("draft", sessionStorage.getItem(`draft ${history.state.visit}`));
+    store("draft", privateText(`draft ${history.state.visit}`));
   } else {
     const visit = lastVisit() + 1;
-    store("visits", visit);
-    sessionStorage.removeItem(`draft ${visit - MOST_VISITS}`);
-    history.replaceState({ visit }, "");
+    sessionStorage.setItem("visits", visit);
+    store(`draft ${visit - MOST_VISITS}`, null);
+    history.replaceState({ ...history.state, visit }, "");
   }
 }
 
 const lastVisit = () => Number(sessionStorage.getItem("visits"));
 
-/** When the tab's storage is full, the oldest visits lose their drafts. */
-function store(key, text, oldest = lastVisit() - MOST_VISITS) {
-  try {
-    sessionStorage.setItem(key, text);
-  } catch (error) {
-    if (oldest > lastVisit()) throw error;
-    sessionStorage.removeItem(`draft ${oldest}`);
-    store(key, text, oldest + 1);
-  }
+/** When the tab's storage is full, the oldest visits lose their drafts at the next reload. */
+function store(name, text) {
+  const oldest = lastVisit() - MOST_VISITS + 1;
+  const ofVisits = Array.from({ length: MOST_VISITS }, (_, later) => `draft ${oldest + later}`);
+  keepPrivately(name, text, ofVisits);
 }
 
 /** Makes the draft a query's program, with everything that the query was given. */
