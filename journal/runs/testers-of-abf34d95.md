@@ -19,7 +19,7 @@ No tester tried the third copy of checkpoints, the pins of pages, the fixes of d
 - A node whose every read of a part failed stayed up and unnamed. Requests took up to 24 s, and succeeded.
 - With `--disk` lowered below what is stored, queries get a 503, the status has no warning, and `drop --snapshots` fails.
 - After an upgrade, a save with a numeral that a float would round, or with a CR in a comment, is stale and cannot be refreshed.
-- An append during a download in the console gave neither a file nor a message.
+- An append during a download in the console gave neither a file nor a message. That has since [been fixed](../bugs/download-ends-in-silence.md).
 - Given facts with the columns `a b` and `a_b`, the name `a_b` reads the first.
 - A Latin-1 comment in a program makes Python raise `UnicodeDecodeError`. `.include "components.dl"` takes the library's program if there is no such file.
 - A repeated request for a token gives a new one, even after the analyst's tokens were revoked.

@@ -94,3 +94,55 @@ def test_a_download_keeps_odd_names_of_columns(browser: Any, plain: Any, tmp_pat
     eventually((tmp_path / "halo.csv").exists)
     header = (tmp_path / "halo.csv").read_text().splitlines()[0]
     assert header == '"#id","mass, Msun","a ""b""","=1+1",z'
+
+
+HOLD_A_DOWNLOAD = """
+  const send = fetch;
+  const released = new Promise((resolve) => (window.release = resolve));
+  window.fetch = async (url, request) => {
+    if (String(url).includes("limit=30")) await ((window.held = true), released);
+    return send(url, request);
+  };
+"""
+
+
+def test_a_download_that_an_append_ends_says_so(browser: Any, cluster: Any, tmp_path: Path) -> None:
+    cluster.load("growing", {"n": range(30)})
+    browser.sign_in(cluster)
+    browser.download_to(tmp_path)
+    browser.go("/datasets/growing")
+    browser.sees(".output", "of 30 rows")
+    browser.driver.execute_script(HOLD_A_DOWNLOAD)
+    browser.click("Download")
+    eventually(lambda: browser.driver.execute_script("return window.held"))
+    cluster.load("growing", {"n": [30]}, append=True)
+    browser.sees(".output", "of 31 rows")
+    browser.driver.execute_script("release()")
+    browser.sees(".output .bad", "not downloaded")
+
+    cluster.load("growing", {"n": [31]}, append=True)
+    browser.sees(".output", "of 32 rows")
+    assert browser.texts(".output .bad") and list(tmp_path.iterdir()) == []
+    browser.click("Download")
+    eventually((tmp_path / "n.csv").exists)
+    assert len((tmp_path / "n.csv").read_text().splitlines()) == 1 + 32
+    assert browser.texts(".output .bad") == []
+
+
+def test_drafts_that_fill_the_tabs_storage_displace_the_oldest(browser: Any, plain: Any) -> None:
+    browser.sign_in(plain)
+    for visit in range(6):
+        browser.click("New query")
+        paste = "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))"
+        browser.driver.execute_script(
+            paste, browser.find("[name=facts]"), f"é({visit})".ljust(2**20)
+        )
+        browser.sees(".verdict *")
+        browser.click("Cluster")
+        browser.sees(".node")
+    browser.driver.refresh()
+    for visit in (5, 4):
+        browser.sees(".node")
+        browser.driver.back()
+        assert browser.find("[name=facts]").get_attribute("value").strip() == f"é({visit})"
+        browser.driver.back()

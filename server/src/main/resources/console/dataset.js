@@ -3,7 +3,7 @@
 import { get, getRows } from "./api.js";
 import { button, h, patch } from "./dom.js";
 import { draft, NO_INPUTS } from "./editor/draft.js";
-import { rowBrowser } from "./rows.js";
+import { rowBrowsers } from "./rows.js";
 import { bytes, several } from "./units.js";
 
 export function declaration({ name, columns }) {
@@ -21,6 +21,7 @@ export function datasetPage(name) {
   const address = `datasets/${encodeURIComponent(name)}`;
   /** By all that a card shows, so that an unchanged relation keeps its page and its order. */
   let cards = new Map();
+  const rowBrowser = rowBrowsers();
 
   const query = button("button", "Query it", errors, () => {
     const { typed, facts } = draft.get();

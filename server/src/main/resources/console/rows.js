@@ -12,11 +12,24 @@ const PAGE_ROWS = 20;
 const MOST_HELD_CHARACTERS = 500_000_000;
 
 /**
+ * Gives a function that makes the browser of a relation. A change of the relation replaces its
+ * browser and may end a download, so what is said of downloads passes to the next browser.
+ * `onpick` is given the relation and each row that is clicked.
+ */
+export function rowBrowsers(onpick) {
+  const notices = new Map();
+  return (relation) => {
+    if (!notices.has(relation.name)) notices.set(relation.name, h("div"));
+    return rowBrowser(relation, onpick, notices.get(relation.name));
+  };
+}
+
+/**
  * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
  * cannot change, `rows` of them. If they are `partial`, the count and the file's name say so.
- * The name also says if they are `stale`. `onpick` is given the relation and each row that is clicked.
+ * The name also says if they are `stale`.
  */
-export function rowBrowser(relation, onpick) {
+function rowBrowser(relation, onpick, notice) {
   const { name, columns, rows: total, path, partial = false, stale = false } = relation;
   const [position, content, errors] = [h("span.quiet"), h("div"), h("div")];
   const headings = columns.map((each) => (each.type === "symbol" ? "" : "#") + each.name);
@@ -88,18 +101,19 @@ export function rowBrowser(relation, onpick) {
 
   /** A spreadsheet runs a formula even if it is quoted, so the user says what the file is for. */
   async function download() {
+    patch(notice);
     const { pieces, hasFormula } = await csv((text) => text);
     if (!hasFormula) return saveFile(pieces);
     const defuse = (text) => (isFormula(text) ? `'${text}` : text);
     const choices = [
-      button("button", "For a spreadsheet, with ' before each", errors, async () =>
+      button("button", "For a spreadsheet, with ' before each", notice, async () =>
         saveFile((await csv(defuse)).pieces, "spreadsheet"),
       ),
       " ",
-      button("button", "Unchanged", errors, () => saveFile(pieces)),
+      button("button", "Unchanged", notice, () => saveFile(pieces)),
     ];
     const warning = "A spreadsheet would run some of these symbols as formulas. ";
-    errors.replaceChildren(h("p.notice.warning", warning, choices));
+    notice.replaceChildren(h("p.notice.warning", warning, choices));
   }
 
   async function csv(writeSymbol) {
@@ -110,8 +124,12 @@ export function rowBrowser(relation, onpick) {
     };
     const heading = (each) => (/^\w+$/.test(each.name) ? each.name : quoted(write(each.name)));
     const pieces = [columns.map(heading).join(",") + "\n"];
-    for await (const rows of ordered ? [ordered] : readAll()) {
-      pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns, write)).join("")));
+    try {
+      for await (const rows of ordered ? [ordered] : readAll()) {
+        pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns, write)).join("")));
+      }
+    } catch (cause) {
+      throw new Error(`The file was not downloaded: ${cause.message}`, { cause });
     }
     return { pieces, hasFormula };
   }
@@ -148,13 +166,14 @@ export function rowBrowser(relation, onpick) {
     const row = target.closest("tbody tr");
     if (row) onpick?.({ name, columns }, shown[row.sectionRowIndex]);
   });
-  const save = button("button", "Download", errors, download);
+  const save = button("button", "Download", notice, download);
   show(0).catch(report);
   return h(
     "div.output",
     h("div.row.wrapping", h("strong.grow", name), position),
     content,
     errors,
+    notice,
     h("div.row.pager", pager, total > 1 && order, h("span.grow"), progress, save),
   );
 }

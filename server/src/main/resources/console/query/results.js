@@ -3,10 +3,10 @@
 
 import { post } from "../api.js";
 import { button, h } from "../dom.js";
-import { rowBrowser } from "../rows.js";
+import { rowBrowsers } from "../rows.js";
 import { hasEnded, seconds, several } from "../units.js";
 
-/** `onpick` is as for `rowBrowser`. */
+/** `onpick` is as for `rowBrowsers`. */
 export function results(id, onpick) {
   const content = h("div", h("p.quiet", "No answer yet. A snapshot shows the rows so far."));
   const take = button("button", "Take a snapshot", content, async () => {
@@ -15,12 +15,13 @@ export function results(id, onpick) {
     if (hasEnded(latest)) return;
     content.replaceChildren(snapshot.complete ? final(snapshot) : partial(snapshot, at));
   });
+  const rowBrowser = rowBrowsers(onpick);
   let latest;
 
   function browsers(outputs, selector, partial) {
     return Object.entries(outputs).map(([name, output]) => {
       const path = `queries/${id}/outputs/${encodeURIComponent(name)}?${selector}`;
-      return rowBrowser({ ...output, name, path, partial }, onpick);
+      return rowBrowser({ ...output, name, path, partial });
     });
   }
 
