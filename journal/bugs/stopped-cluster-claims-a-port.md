@@ -10,6 +10,10 @@ By reading, `cluster stop` would have acted on the wrong folder, and `init` and 
 
 **Fix.** A stopped local cluster counts only if it has all of the addresses, and no credentials are named.
 
-**What remains.** One bare address, with credentials in the default place, cannot be told from a stopped local cluster that has its port. Local clusters use ports from 20000 to 32000.
+**Second fix.** That left one bare address with credentials in the default place, and `init`, `node` and `recover`, which have no cluster to ask. `init` now never takes a local cluster's credentials.
+If there are default credentials, a client passes over a stopped local cluster when something listens at the address. `node` and `recover` pass over it unless their `--data` lies in its folder.
+Passing over every stopped cluster was simpler, but `recover` on a local node's folder would then have replaced the default credentials.
+
+**Cost.** One more connection, only in that case. A node of a local cluster that is started by hand looks like another cluster's, so a user who has default credentials must name the local ones.
 
 **Test.** `test_whereabouts.py`, for the command and for Python.

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import socket
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Optional
@@ -71,6 +72,8 @@ def _local_cluster_at(addresses: list[str]) -> Optional[Path]:
     """Other clusters may take the ports of one that is stopped."""
     owners = [_owner(address) for address in addresses]
     need_not_run = "ACCRETE_CREDENTIALS" not in os.environ and len(set(owners)) == 1
+    if need_not_run and owners[0] and (_home() / "credentials").exists():
+        need_not_run = _is_running(owners[0]) or not any(map(_is_listened_on, addresses))
     return next((each for each in owners if each and (need_not_run or _is_running(each))), None)
 
 
@@ -85,6 +88,13 @@ def _is_running(folder: Path) -> bool:
         with contextlib.suppress(OSError, ValueError):
             os.kill(int(file.read_text()), 0)
             return True
+    return False
+
+
+def _is_listened_on(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    with contextlib.suppress(OSError), socket.create_connection((host.strip("[]"), int(port)), 1):
+        return True
     return False
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from conftest import running
 
 import accrete
 
@@ -42,6 +43,24 @@ def test_a_stopped_local_cluster_does_not_claim_another_that_has_its_port(
     else:
         (tmp_path / ".accrete/credentials").symlink_to(credentials)
         assert_reached(address + ",127.0.0.1:1")
+        assert_reached(address)
+
+
+def test_init_and_recover_leave_a_stopped_local_clusters_credentials_alone(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("HOME", str(tmp_path))
+    with running(tmp_path / "stopped", 1) as stopped:
+        address = stopped.status()["nodes"][0]["id"]
+    token = tmp_path / "stopped/credentials/operator.token"
+    before = token.read_text()
+    for command in ("init", "recover"):
+        accrete.command.run(command, "--coordinators", address, "--data", tmp_path / "other")
+        assert token.read_text() == before
+
+    own = tmp_path / "stopped/node0"
+    accrete.command.run("recover", "--coordinators", address, "--data", own)
+    assert token.read_text() != before
 
 
 def test_a_running_local_cluster_has_its_own_credentials(

@@ -52,16 +52,13 @@ public record ClusterLocation(List<String> addresses, boolean tls, Optional<Clus
             ? cluster.startsWith("https://")
             : local.isPresent()
                 ? local.get().config().settings().tls()
-                : !addresses.stream().allMatch(UserHome::isLoopback) || hasCertificate(addresses);
+                : !addresses.stream().allMatch(UserHome::isLoopback) || hasCertificate();
     return new ClusterLocation(addresses, tls, local);
   }
 
   public Client connect() throws IOException {
     Credentials credentials =
-        new Credentials(
-            folder
-                .map(ClusterFolder::credentials)
-                .orElseGet(() -> UserHome.credentialsFor(addresses)));
+        new Credentials(folder.map(ClusterFolder::credentials).orElseGet(UserHome::credentials));
     return new Client(transport(credentials), addresses, timeout());
   }
 
@@ -74,8 +71,8 @@ public record ClusterLocation(List<String> addresses, boolean tls, Optional<Clus
   }
 
   /** Whoever has one never tries plain text, which anybody on a dead node's port could answer. */
-  private static boolean hasCertificate(List<String> addresses) {
-    Path certificate = certificate(new Credentials(UserHome.credentialsFor(addresses)));
+  private static boolean hasCertificate() {
+    Path certificate = certificate(new Credentials(UserHome.credentials()));
     return Files.isRegularFile(certificate);
   }
 

@@ -53,6 +53,15 @@ public record ClusterFolder(Path path) {
     }
   }
 
+  /** Whether that is the folder of one of its nodes. */
+  boolean holds(Path data) {
+    try {
+      return Files.isSameFile(path, data.toAbsolutePath().resolveSibling("."));
+    } catch (IOException missing) {
+      return false;
+    }
+  }
+
   public Path credentials() {
     return path.resolve("credentials");
   }

@@ -1,10 +1,15 @@
 package org.accrete.cli.local;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.server.security.OwnerOnly;
@@ -15,6 +20,8 @@ public final class UserHome {
       Pattern.compile("(?:127\\.[0-9.]+|localhost|\\[::1\\]):([0-9]{1,5})");
 
   private static final String CREDENTIALS = "ACCRETE_CREDENTIALS";
+
+  private static final int PROBE_MILLIS = 1000;
 
   private UserHome() {}
 
@@ -52,18 +59,26 @@ public final class UserHome {
     return LOOPBACK.matcher(address).matches();
   }
 
-  /**
-   * The local cluster at these addresses. Other clusters may take the ports of one that is stopped.
-   * So that counts only if it has all of the addresses, and no credentials are named.
-   */
+  /** The local cluster that a client means by these addresses. */
   public static Optional<ClusterFolder> clusterAt(List<String> addresses) {
+    return clusterAt(addresses, _ -> addresses.stream().noneMatch(UserHome::isListenedOn));
+  }
+
+  /**
+   * Other clusters may take the ports of one that is stopped. So that counts only if it has all of
+   * the addresses and no credentials are named. If there are default ones, it must be plausible.
+   */
+  private static Optional<ClusterFolder> clusterAt(
+      List<String> addresses, Predicate<ClusterFolder> isPlausible) {
     List<Optional<ClusterFolder>> owners = addresses.stream().map(UserHome::ownerOf).toList();
     boolean needNotRun =
         System.getenv(CREDENTIALS) == null && owners.stream().distinct().count() == 1;
+    Predicate<ClusterFolder> mayBeStopped =
+        folder -> needNotRun && (Files.notExists(credentials()) || isPlausible.test(folder));
     return owners.stream()
         .flatMap(Optional::stream)
         .distinct()
-        .filter(folder -> needNotRun || folder.isRunning())
+        .filter(folder -> folder.isRunning() || mayBeStopped.test(folder))
         .findFirst();
   }
 
@@ -75,14 +90,27 @@ public final class UserHome {
         .filter(ClusterFolder::exists);
   }
 
-  /** The credentials of the cluster at these addresses, when the command line names none. */
-  public static Path credentialsFor(List<String> addresses) {
-    String chosen = System.getenv(CREDENTIALS);
-    if (chosen != null) {
-      return Path.of(chosen);
+  private static boolean isListenedOn(String address) {
+    try (Socket socket = new Socket()) {
+      URI uri = URI.create("//" + address);
+      socket.connect(new InetSocketAddress(uri.getHost(), uri.getPort()), PROBE_MILLIS);
+      return true;
+    } catch (IOException | IllegalArgumentException nobody) {
+      return false;
     }
-    return clusterAt(addresses)
+  }
+
+  /** The credentials for a cluster that is not local, when the command line names none. */
+  public static Path credentials() {
+    String chosen = System.getenv(CREDENTIALS);
+    return chosen != null ? Path.of(chosen) : folder().resolve("credentials");
+  }
+
+  /** The credentials for the node that has this folder, when the command line names none. */
+  public static Path credentialsFor(Path data, List<String> coordinators) {
+    return clusterAt(coordinators, local -> local.holds(data))
+        .filter(_ -> System.getenv(CREDENTIALS) == null)
         .map(ClusterFolder::credentials)
-        .orElse(folder().resolve("credentials"));
+        .orElseGet(UserHome::credentials);
   }
 }

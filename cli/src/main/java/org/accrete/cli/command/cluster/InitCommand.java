@@ -58,8 +58,7 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    Credentials made =
-        new Credentials(credentials != null ? credentials : UserHome.credentialsFor(coordinators));
+    Credentials made = new Credentials(credentials != null ? credentials : UserHome.credentials());
     String cluster;
     try {
       cluster = HistoryPosition.format(ClusterCreation.init(data, made, ids(coordinators), true));

@@ -51,7 +51,7 @@ public final class MoveCommand extends Subcommand {
   @Override
   public Integer call() {
     Map<String, String> changes = changes();
-    Path folder = credentials != null ? credentials : UserHome.credentialsFor(List.of());
+    Path folder = credentials != null ? credentials : UserHome.credentials();
     AddressBook book;
     try {
       Moves moves = new Moves(new Credentials(folder));

@@ -158,7 +158,7 @@ public final class NodeCommand extends Subcommand {
             : plaintext
                 ? ServerSettings.Encryption.INSECURE_PLAINTEXT
                 : ServerSettings.Encryption.OFF_LOOPBACK;
-    Path folder = credentials != null ? credentials : UserHome.credentialsFor(coordinators);
+    Path folder = credentials != null ? credentials : UserHome.credentialsFor(data, coordinators);
     return new ServerSettings(
         data.toAbsolutePath(),
         listen,

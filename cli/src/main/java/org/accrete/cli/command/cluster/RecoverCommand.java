@@ -116,7 +116,8 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
 
   private int recover(Path folder) throws IOException {
     Credentials renewed =
-        new Credentials(credentials != null ? credentials : UserHome.credentialsFor(coordinators));
+        new Credentials(
+            credentials != null ? credentials : UserHome.credentialsFor(folder, coordinators));
     Survivor survivor =
         Survivor.latestOf(candidates(folder), renewed.lineage())
             .orElseThrow(() ->
