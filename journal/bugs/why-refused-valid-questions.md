@@ -9,6 +9,6 @@
 **Fix.** A nested aggregate is written with its witnesses inside, as the user wrote it. Our first fix did so only in the generated program, and the checker then found the condition that was shown to be false. `SourcePrinter` now does it too.
 A fact that stands by itself, for `why` or `--fact`, may have `inf` and `-inf`.
 
-**What is left.** The number of matches that were not cited counts each way to reach a witness.
+**A second fix.** The number of matches that were not cited counted each way to reach a witness, and gave 3,999 for 1,999. An audit of the journal found that this was on no list. Such an aggregate's matches are now counted again without those ways, which costs `why` two more relations.
 
-**Test.** `aWitnessInsideACountDoesNotMultiplyItsMatches` and `aRowWithAnInfinityCanBeAskedAbout` in `DerivationsTest`.
+**Test.** `aWitnessInsideACountDoesNotMultiplyItsMatches`, `norThoseThatAreLeftOut` and `aRowWithAnInfinityCanBeAskedAbout` in `DerivationsTest`.

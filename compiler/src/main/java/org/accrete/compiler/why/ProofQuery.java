@@ -320,23 +320,33 @@ final class ProofQuery {
           showFirst(where("extreme", all, List.of(reaches)), group, Literals.choices(body));
       return new Aggregated(aggregate, Optional.empty(), follow(shown, body, this::asked));
     }
+    Literal.Atom ways = sizesOf(all, groups, aggregate);
+    Literal.Atom shown = showFirst(all, group, Literals.choices(body));
+    program.rule(shown, List.of(all, ways, isFew(ways.arguments().getLast())));
+    Literal.Atom sizes = ways;
+    if (!aggregate.bodyAsWritten().equals(aggregate.body())) {
+      // Several ways to reach a nested aggregate's witnesses are one match.
+      List<Term> counted = Lists.concat(group, List.copyOf(aggregate.locals()));
+      sizes = sizesOf(program.derive("counted", counted, List.of(all)), groups, aggregate);
+    }
+    return new Aggregated(
+        aggregate, Optional.of(program.output(sizes)), follow(shown, body, this::asked));
+  }
+
+  private Literal.Atom sizesOf(Literal.Atom rows, Literal.Atom groups, Literal.Aggregate of) {
     Term.Variable size = Literals.counter("size");
     Literal count =
         new Literal.Aggregate(
             Literal.Aggregate.Function.COUNT,
             size,
             Optional.empty(),
-            List.of(all),
-            aggregate.variables(),
-            Lists.without(all.variables(), aggregate.variables()),
+            List.of(rows),
+            of.variables(),
+            Lists.without(rows.variables(), of.variables()),
             0,
             0,
             Optional.empty());
-    Literal.Atom sizes =
-        program.output(program.derive("sizes", Lists.plus(group, size), List.of(groups, count)));
-    Literal.Atom shown = showFirst(all, group, Literals.choices(body));
-    program.rule(shown, List.of(all, sizes, isFew(size)));
-    return new Aggregated(aggregate, Optional.of(sizes), follow(shown, body, this::asked));
+    return program.derive("sizes", Lists.plus(groups.arguments(), size), List.of(groups, count));
   }
 
   private Literal.Atom showFirst(Literal.Atom rows, List<Term> group, List<Term> choices) {

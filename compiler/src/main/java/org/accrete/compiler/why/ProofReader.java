@@ -162,7 +162,8 @@ final class ProofReader {
       each.sizes()
           .ifPresent(sizes -> {
             Findings.Match all = findings.beginningWith(sizes, group).getFirst();
-            support.omitted += all.number(sizes.arguments().getLast()) - shown.size();
+            // A match is shown once for each way to reach its witnesses.
+            support.omitted += Math.max(0, all.number(sizes.arguments().getLast()) - shown.size());
           });
     }
   }

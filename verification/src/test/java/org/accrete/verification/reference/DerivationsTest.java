@@ -230,6 +230,17 @@ class DerivationsTest {
   }
 
   @Test
+  void norThoseThatAreLeftOut() {
+    String nested =
+        """
+        .decl e(x: number, y: number, z: number) e(1, y, z) :- y = range(0, %d), z = range(0, 2).
+        ?- n = count : { _least = min x : { e(x, y, _) }, y >= 0 }.
+        """;
+    assertEquals(1999, explain(nested.formatted(2000), "answer(2000)").steps().getLast().omitted());
+    assertEquals(0, explain(nested.formatted(3), "answer(3)").steps().getLast().omitted());
+  }
+
+  @Test
   void theOverflowOfASupersededValueDoesNotCount() {
     String costs =
 """
