@@ -3,13 +3,7 @@ package org.accrete.control.query;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.accrete.control.api.Caller;
-import org.accrete.control.api.QueryRequest;
-import org.accrete.control.state.SaveTarget;
-import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +12,8 @@ final class QueryAdmissionTest {
 
   @Test
   void queriesWhoseSmallStagesWereSlowStillNeedAPlaceForAHeavyOne() {
-    List<ActiveQuery> runs = LongStream.range(0, 10).mapToObj(QueryAdmissionTest::query).toList();
+    List<ActiveQuery> runs =
+        LongStream.range(0, 10).mapToObj(id -> SpaceAdmissionTest.query(id, "ada")).toList();
     assertEquals(10, admitted(runs, 0));
     runs.forEach(run -> run.requeued = true);
     assertEquals(8, admitted(runs, 2 * ServiceClass.SMALL_MILLIS));
@@ -26,23 +21,5 @@ final class QueryAdmissionTest {
 
   private static long admitted(List<ActiveQuery> runs, long nowMillis) {
     return runs.stream().filter(run -> QueryAdmission.admit(run, STAGE, runs, nowMillis)).count();
-  }
-
-  private static ActiveQuery query(long id) {
-    QueryRequest request = QueryRequest.of("request" + id, "", "sky");
-    return new ActiveQuery(
-        new SubmissionEntry(
-            id,
-            new Caller("ada", false),
-            request,
-            0,
-            0,
-            Map.of(),
-            List.of(),
-            SaveTarget.NONE,
-            List.of(),
-            List.of(),
-            List.of()),
-        new CompletableFuture<>());
   }
 }

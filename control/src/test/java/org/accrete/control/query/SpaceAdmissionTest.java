@@ -75,7 +75,7 @@ final class SpaceAdmissionTest {
     return queries.stream().filter(query -> query.space.running).map(ActiveQuery::id).toList();
   }
 
-  private static ActiveQuery query(long id, String name) {
+  static ActiveQuery query(long id, String name) {
     Caller analyst = new Caller(name, false);
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
