@@ -178,6 +178,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one node's corrupt file system failed every load](bugs/corrupt-file-system-goes-unnamed.md) | fixed |
 | [a defect that recurred while its query was failed ended the leader](bugs/defect-while-a-query-fails.md) | fixed |
 | [a comma in a column's name shifted the columns of a download](bugs/download-with-an-unquoted-header.md) | fixed |
+| [a download that an append ended gave neither a file nor a message](bugs/download-ends-in-silence.md) | fixed |
 | [a drain called a node safe to stop while it had the last copy](bugs/drain-gives-up-the-last-copy.md) | fixed |
 | [a node served an answer's pages after its query was dropped](bugs/dropped-answer-still-served.md) | fixed |
 | [a galaxy's field was looked up at the snapshot of its infall](bugs/field-joined-on-another-snapshot.md) | fixed |
@@ -196,10 +197,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a fetch of rows that no live node had never ended](bugs/reads-refused-for-ever.md) | fixed |
 | [`recover` lost answers that were archived after the log's end](bugs/recover-loses-archived-answers.md) | fixed |
 | [a repeat of a save that had acted was told that it had failed](bugs/repeat-of-a-save-told-that-it-failed.md) | fixed |
-| [another program took the log's reserve, and `drop` failed](bugs/reserve-goes-to-another-program.md) | partly fixed; what remains has no test |
+| [another program took the log's reserve, and `drop` failed](bugs/reserve-goes-to-another-program.md) | partly fixed |
 | [a scrape could wait for a leader without a bound](bugs/scrape-without-a-bound.md) | fixed |
-| [a stopped local cluster gave its credentials to another cluster's clients](bugs/stopped-cluster-claims-a-port.md) | partly fixed; what remains has no test |
-| [any local file could read the console's token](bugs/token-in-shared-storage.md) | partly fixed; what remains has no test |
+| [a stopped local cluster gave its credentials to another cluster's clients](bugs/stopped-cluster-claims-a-port.md) | fixed |
+| [any local file could read the console's token](bugs/token-in-shared-storage.md) | fixed |
 | [`--use` was ignored beside an input that names a data set](bugs/use-without-effect.md) | fixed |
 | [`why` cited a weight that the file did not have](bugs/why-cites-a-default.md) | fixed |
 | [a complete answer was deleted with no fault](bugs/writers-shared-one-open-table.md) | fixed |
@@ -242,7 +243,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a repeated submission of a dropped query got a 503 for good](bugs/repeat-gets-503-for-good.md) | fixed |
 | [a request that was repeated after 30 minutes acted again, or was refused although it had acted](bugs/request-repeated-after-its-receipt.md) | fixed as far as is possible |
 | [`job --requeue` was accepted where Slurm would not requeue](bugs/requeue-fails-late.md) | fixed |
-| [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | partly fixed; what remains has no test |
+| [a node that was stopped for 9 ms in 10 was not called sick](bugs/short-pauses-go-unnamed.md) | partly fixed |
 | [a sick node that could not be spared called itself ready](bugs/sick-node-called-ready.md) | fixed |
 | [a link that was slow between two nodes held every query back](bugs/slow-link-of-two.md) | fixed |
 | [a user's defaults for `srun` reached the nodes](bugs/srun-defaults-reach-the-nodes.md) | fixed |
@@ -455,7 +456,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a stranger ended nodes with pipelined headers](bugs/stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bugs/one-analyst-takes-every-load-slot.md) | fixed |
 | [one analyst's long polls filled the leader](bugs/long-polls-fill-the-leader.md) | fixed |
-| [on starved processors, a request waits behind another's burst of connections](bugs/burst-of-connections.md) | partly fixed; what remains has no test |
+| [on starved processors, a request waits behind another's burst of connections](bugs/burst-of-connections.md) | partly fixed |
 | [one analyst's receipts shut everybody out](bugs/receipts-shut-everyone-out.md) | fixed |
 | [a revoked token worked at a node that had been away](bugs/revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bugs/failed-load-forgets-why.md) | fixed |

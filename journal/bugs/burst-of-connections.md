@@ -29,7 +29,8 @@ The first version paused for a microsecond between set-ups. Netty skips its poll
 then heard no leader for 12 s. So each connection beyond an analyst's 64th was given the lowest priority. Those threads' time fell to 12 s, but seven of eight requests got no answer in 45 s, against three of eight, and several threads were reported as stuck.
 We infer that a starved thread holds up its whole JVM, at a lock or a safepoint. It was not kept. A lower limit on connections would refuse valid work, and a connection costs most before its owner is known.
 
-What remains takes 16 processes on two cores, and depends on their speed, so it has no test.
+**What remains.** A client that connects in the middle of a burst still waits for nearly all of it, since nothing yet tells its connection from the others. `ConnectionBurstTest.norDoThoseThatConnectInTheMiddleOfTheBurst` is expected to fail.
+The slow calls to the leader take 16 processes on two cores, and depend on their speed, so no test shows those.
 
 **Cost.** One more thread, up to 512 more connections that hold their first read while they wait, and up to 1,024 more open sockets.
 

@@ -10,4 +10,6 @@
 
 **What remains.** Freed space belongs to whoever writes first. A program that never pauses can take those pieces too, and the cluster then waits until there is room.
 
-**Test.** `LogReserveTest`. The tester's case needs a mount, and was run only outside the tests.
+A fix would have to write into blocks that the log already owns. Ratis writes each vote to a new file, and cuts its open segment to size when it opens the log, so that means replacing its storage. That was weighed and not built.
+
+**Test.** `LogReserveTest`, of which `theLogStaysOpenBesideAProgramThatNeverPauses` is expected to fail. It stands in for the volume with one that never has room. The tester's case needs a mount, and was run only outside the tests.

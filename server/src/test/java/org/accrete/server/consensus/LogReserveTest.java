@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,5 +33,22 @@ class LogReserveTest {
     usable.set(1L << 30);
     reserve.keep();
     assertEquals(8 << 20, Files.size(reserve.file()));
+  }
+
+  /** The program takes what is freed before the log can write, so each opening fails. */
+  @Test
+  void theLogStaysOpenBesideAProgramThatNeverPauses(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("reserve");
+    new LogReserve(file, () -> 1L << 30).keep();
+    LogReserve reserve = new LogReserve(file, () -> 0);
+    ExpectedFailure.of(
+        "bugs/reserve-goes-to-another-program.md",
+        "the disk is full",
+        () -> {
+          for (int opening = 0; opening < 10; opening++) {
+            reserve.requireRoomToOpen();
+            reserve.watch();
+          }
+        });
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.TestPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,12 +25,25 @@ class ConnectionBurstTest {
 
   @Test
   void aClientDoesNotWaitBehindABurstThatTheNodeHasNotYetTaken() throws Exception {
-    int takenBefore = takenBeforeTheLast();
+    assertTakenSoon(BURST);
+  }
+
+  /** Two are watched, since one could be the newest just as the node first looks. */
+  @Test
+  void norDoThoseThatConnectInTheMiddleOfTheBurst() {
+    ExpectedFailure.of(
+        "bugs/burst-of-connections.md",
+        "it waited behind",
+        () -> assertTakenSoon(BURST / 3, 2 * BURST / 3));
+  }
+
+  private static void assertTakenSoon(Integer... watched) throws Exception {
+    int takenBefore = takenBefore(List.of(watched));
     assertTrue(takenBefore < 20, "it waited behind " + takenBefore + " connections");
   }
 
   /** The event loops are held, as if they had no processor, until every client has connected. */
-  private static int takenBeforeTheLast() throws Exception {
+  private static int takenBefore(List<Integer> watched) throws Exception {
     NodeId id = new NodeId("127.0.0.1:" + TestPorts.next());
     InetSocketAddress address = Sockets.resolve(id.address());
     CompletableFuture<Boolean> processor = new CompletableFuture<>();
@@ -61,11 +75,12 @@ class ConnectionBurstTest {
       } finally {
         processor.complete(true);
       }
-      int before = 0;
-      while (takenPorts.take() != clients.getLast().getLocalPort()) {
-        before++;
+      List<Integer> ports = watched.stream().map(at -> clients.get(at).getLocalPort()).toList();
+      List<Integer> taken = new ArrayList<>();
+      while (!taken.containsAll(ports)) {
+        taken.add(takenPorts.take());
       }
-      return before;
+      return taken.size() - ports.size();
     } finally {
       for (Socket client : clients) {
         client.close();
