@@ -5,5 +5,6 @@
 **Cause.** Bytes that are not UTF-8 were replaced as the file was read.
 
 **Fix.** A string that holds such bytes is refused. Refusing the whole file would break programs that have them only in comments.
+A tester of abf34d95 saw that Python raised `UnicodeDecodeError` even for a comment. It now follows the same rule.
 
-**Test.** `CommandFilesTest.onlyTheCommentsOfAProgramMayBeInAnotherEncoding`.
+**Test.** `CommandFilesTest.onlyTheCommentsOfAProgramMayBeInAnotherEncoding`, and the test of that name in Python.

@@ -372,7 +372,7 @@ class Cluster:
 
     def _program(self, program):
         if _is_file(program):
-            return programs.with_includes(str(program), Path(program).read_text(encoding="utf-8"))
+            return programs.with_includes(str(program), programs.read(Path(program)))
         if _is_in_library(program):
             return self._connection.json("GET", path("rules", program))
         return programs.with_includes("program", program)

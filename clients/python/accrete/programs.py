@@ -10,10 +10,11 @@ from .errors import InputError
 
 _COMMENT = r"//[^\r\n]*(?![^\r\n])|/\*(?:(?!\*/).)*\*/"
 
+_STRING = r'"(?:\\.|[^"\\\n])*"'
+_UNDECODED = re.compile("[\udc80-\udcff]")
+
 #: Comments and strings come first, so that an `.include` inside one is passed over.
-_INCLUDE = re.compile(
-    rf'{_COMMENT}|"(?:\\.|[^"\\\n])*"|\.include(?:\s|{_COMMENT})*"([^"\n]*)"', re.DOTALL
-)
+_INCLUDE = re.compile(rf'{_COMMENT}|{_STRING}|\.include(?:\s|{_COMMENT})*"([^"\n]*)"', re.DOTALL)
 
 
 class ProgramWarning(UserWarning):
@@ -22,6 +23,16 @@ class ProgramWarning(UserWarning):
 
 class Generated(str):
     """A program that the client wrote, which includes only the library's files."""
+
+
+def read(file: Path) -> str:
+    """A comment may be in any encoding. In a string, bytes that are replaced would change a symbol."""
+    text = file.read_text(encoding="utf-8", errors="surrogateescape")
+    for token in re.finditer(f"{_COMMENT}|{_STRING}", text, re.DOTALL):
+        if token[0].startswith('"') and _UNDECODED.search(token[0]):
+            line = text.count("\n", 0, token.start()) + 1
+            raise InputError(f"{file}:{line}: this string is not UTF-8. Save the program as UTF-8.")
+    return _UNDECODED.sub("\ufffd", text)
 
 
 def with_includes(name, text):
@@ -43,7 +54,7 @@ def with_includes(name, text):
                         " Include one of them by that path."
                     )
                 if known not in includes and file.is_file():
-                    includes[known] = file.read_text(encoding="utf-8")
+                    includes[known] = read(file)
                     unread.append((known, file.parent, includes[known]))
     return {"name": name, "text": text, "includes": includes}
 

@@ -38,6 +38,17 @@ def test_a_parameter_that_would_be_changed_is_refused(cluster, value):
         cluster.query(echoing("symbol", '""'), params={"p": value})
 
 
+@pytest.mark.parametrize("name", ["main.dl", "part.dl"])
+def test_only_the_comments_of_a_program_may_be_in_another_encoding(cluster, tmp_path, name):
+    (tmp_path / "main.dl").write_text('.include "part.dl"')
+    rules = b'// M\xfcller "\xe9"\n.decl p(x: symbol) .output p p("%s").'
+    (tmp_path / name).write_bytes(rules % "é".encode())
+    assert cluster.query(tmp_path / "main.dl")["p"].tolist() == [("é",)]
+    (tmp_path / name).write_bytes(rules % b"\xe9")
+    with pytest.raises(accrete.InputError, match=f"{name}:2: this string is not UTF-8"):
+        cluster.query(tmp_path / "main.dl")
+
+
 @pytest.mark.skipif(np.finfo(np.longdouble).nmant <= 52, reason="needs a wide long double")
 def test_a_long_double_is_not_rounded_to_a_parameter(cluster):
     with pytest.raises(accrete.InputError, match="would be rounded"):
