@@ -24,6 +24,8 @@ final class SubfindSnapshot {
   /** The largest groups come first, and they are the first to form stars. */
   private static final int GROUPS_SEARCHED_FOR_A_TYPE = 1 << 16;
 
+  private static final int GAS = 0;
+
   private final int snapshot;
   private final List<JoinedTable> particles;
   private final List<JoinedTable> present;
@@ -77,8 +79,13 @@ final class SubfindSnapshot {
     return sources;
   }
 
+  /** Whether the run has them, although it may have yet to form the first. */
   private boolean hasStars() {
-    return holds(StarParticles.TYPE) || omits(StarParticles.TYPE);
+    return holds(StarParticles.TYPE)
+        || omits(StarParticles.TYPE)
+        || present.stream()
+            .filter(each -> each.index() == GAS)
+            .anyMatch(gas -> gas.inFirstChunk("StarFormationRate", found -> found).isPresent());
   }
 
   private boolean holds(int type) {

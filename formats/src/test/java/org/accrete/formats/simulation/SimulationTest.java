@@ -132,6 +132,14 @@ class SimulationTest {
   }
 
   @Test
+  void aRunThatHasYetToFormItsStarsIsNotTakenToHaveNone() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).withoutStars().add(0, 9, 9);
+    assertEquals(Set.of(), read(folder, SnapshotSelection.ALL).getOrDefault("stellar", Set.of()));
+    toy.writeChanged(0, gas -> gas.put("StarFormationRate", gas.get("ParticleIDs")));
+    assertEquals(toy.expected.get("stellar"), read(folder, SnapshotSelection.ALL).get("stellar"));
+  }
+
+  @Test
   void aRunWhoseStellarMassesAreUnknownIsNotTakenToHaveNoStars() throws IOException {
     new ToySimulation(folder, Code.SWIFT, 0, 1).add(0, 9, 9);
     assertTrue(
