@@ -249,7 +249,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a user's defaults for `srun` reached the nodes](bugs/srun-defaults-reach-the-nodes.md) | fixed |
 | [a cut-off node gave metrics to a revoked token, and the operator's could not be revoked](bugs/tokens-that-outlive-a-revocation.md) | fixed |
 | [a defect while a refresh was accepted would have ended the leader](bugs/undone-refresh-ends-the-leader.md) | fixed |
-| [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | partly fixed; what remains has no test |
+| [rows that 0.2.0 had saved wrongly stayed current](bugs/wrong-saves-stay-current.md) | fixed, but for faults of a client that left no trace |
 | [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
@@ -636,6 +636,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A tie in merit was broken by rounding](bugs/merit-tie.md) | fixed |
 | [Planning the load of 900 snapshots filled the heap](bugs/many-snapshots-fill-the-heap.md) | fixed |
 | [`mergers` compared total masses in a run with stars](bugs/mergers-without-stellar.md) | fixed |
+| [`mergers` compared total masses if no loaded snapshot had stars yet](bugs/stars-yet-to-form.md) | fixed |
 | [Two runs in one folder were loaded as one](bugs/two-runs-mixed.md) | fixed |
 | [A snapshot that was not in group order was cut into haloes](bugs/unordered-snapshot.md) | fixed |
 | [`--types` could not load a snapshot from which other types were left out](bugs/order-check-needs-every-type.md) | fixed |

@@ -265,7 +265,8 @@ final class StoredRelations {
             + "load it, or declare it with `.decl`");
   }
 
-  private void requireUsable(String relation, String dataset) {
+  /** Returns the option's place. */
+  SourceSpan requireEffect(String relation, String dataset) {
     SourceSpan place = Linker.option("use", relation + "=" + dataset);
     if (!mentioned.containsKey(relation)) {
       throw place.error("the program does not read `" + relation + "`", "name one of its inputs");
@@ -284,6 +285,11 @@ final class StoredRelations {
           "this would have no effect, since the program derives `" + relation + "`",
           "give it an `.input` if the stored rows are to be added");
     }
+    return place;
+  }
+
+  private void requireUsable(String relation, String dataset) {
+    SourceSpan place = requireEffect(relation, dataset);
     if (!options.datasets().contains(dataset)
         || schema(new Location(dataset, relation)).isEmpty()) {
       throw place.error(

@@ -40,6 +40,9 @@ public record Recipe(
   /** Stands in place of a data set's name for a change that contradicts nothing. */
   public static final String NOWHERE = "";
 
+  /** The {@link #doubt} that running the stored text again would not remove. It is stored. */
+  public static final String FAULTY_TEXT = "a fault in the text of its program has been fixed";
+
   /** The recipe of a save that is being made. */
   public Recipe(
       long version,
@@ -67,6 +70,24 @@ public record Recipe(
 
   public Optional<String> doubt() {
     return Optional.ofNullable(pastChanges.get(NOWHERE));
+  }
+
+  public boolean hasFaultyText() {
+    return doubt().filter(FAULTY_TEXT::equals).isPresent();
+  }
+
+  public Recipe withProgram(String text) {
+    QueryRequest other = request.withProgram(text);
+    return new Recipe(
+        version,
+        other,
+        inputs,
+        outputs,
+        superseded,
+        pastChanges,
+        formerDataset,
+        lookups,
+        hasLookups);
   }
 
   /** The columns of a superseded input no longer matter. */

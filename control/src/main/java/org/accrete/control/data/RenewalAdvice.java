@@ -84,6 +84,9 @@ final class RenewalAdvice {
           "Repeat the queries that made %s, with --save-as %s --replace."
               .formatted(name, relation.dataset()));
     } else {
+      if (recipe.hasFaultyText()) {
+        remarks.add(name + " cannot be refreshed until it has been saved again.");
+      }
       staleness.sourcesOf(recipe).forEach(this::renew);
       commands.add(command(relation, recipe));
       String refresh = "accrete refresh " + relation.dataset();
@@ -95,6 +98,7 @@ final class RenewalAdvice {
 
   static boolean canRunAgain(String dataset, Recipe recipe) {
     return !recipe.request().program().isEmpty()
+        && !recipe.hasFaultyText()
         && !needsFormerName(dataset, recipe)
         && recipe.superseded().isEmpty();
   }
@@ -154,6 +158,10 @@ final class RenewalAdvice {
       return List.of(given.library());
     } else if (name.endsWith(".dl")) {
       return List.of(name.matches("(?s)[-@].*") ? "./" + name : name);
+    } else if (recipe.hasFaultyText()) {
+      placeholders.add(
+          "PROGRAM stands for your own text of the program. The stored one is faulty.");
+      return List.of("PROGRAM");
     } else if (!given.source().isEmpty()) {
       return List.of("-e", given.source());
     }

@@ -1,14 +1,23 @@
 package org.accrete.control.query;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.accrete.compiler.link.EarlierLinking;
+import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.LibrarySources;
+import org.accrete.compiler.link.LinkOptions;
+import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.program.Term;
+import org.accrete.control.api.Invocation;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.core.plan.ScalarOperator;
 
 /**
@@ -33,7 +42,29 @@ final class EarlierFaults {
             .collect(Collectors.toSet());
   }
 
-  static boolean mayAffect(Program program) {
+  /** The recipe with any doubt, and with today's text if it ran a program of the library. */
+  static Recipe examined(Recipe recipe, Program program) {
+    QueryRequest request = recipe.request();
+    String library = request.invocation().library();
+    var text =
+        new EarlierLinking(request.programName(), request.unlinkedProgram(), request.linkOptions());
+    if (EarlierLinking.isCorrected(library) || text.isFaulty()) {
+      return LibrarySources.text(library)
+          .map(today -> recipe.withProgram(linked(today, request)).doubted(REASON))
+          .orElseGet(() -> recipe.doubted(Recipe.FAULTY_TEXT));
+    }
+    return text.wasMisunderstood() || mayAffect(program) ? recipe.doubted(REASON) : recipe;
+  }
+
+  /** The stored relations stay as they were linked, since a refresh looks them up again. */
+  private static String linked(String text, QueryRequest request) {
+    Invocation given = request.invocation();
+    var options = new LinkOptions(given.parameters(), given.only(), Set.of(), List.of(), Map.of());
+    return Linker.link(request.programName(), text, IncludedFiles.NONE, options, _ -> List.of())
+        + RecipeLookups.linksOf(request).section();
+  }
+
+  private static boolean mayAffect(Program program) {
     EarlierFaults faults = new EarlierFaults(program);
     Set<String> needed = program.neededRelations();
     boolean hasSnapshotsInComponent =

@@ -83,8 +83,7 @@ public final class RecipeLookups {
               program,
               linksOf(request),
               Lists.concat(recipe.inputs(), recipe.superseded()));
-      return (EarlierFaults.mayAffect(program) ? recipe.doubted(EarlierFaults.REASON) : recipe)
-          .withLookups(all);
+      return EarlierFaults.examined(recipe, program).withLookups(all);
     } catch (ProgramError _) {
       // It can never run again, whatever the data sets come to hold. It may be refused because it
       // was misread.

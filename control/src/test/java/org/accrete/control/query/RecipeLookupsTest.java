@@ -1,6 +1,8 @@
 package org.accrete.control.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,29 @@ class RecipeLookupsTest {
     }
   }
 
+  @Test
+  void soIsATextThatNowMeansSomethingElse() {
+    String rule = ".decl p(x: number) .output p p(1). ";
+    assertEquals(Optional.empty(), completed(rule + "// one\r\np(2).", "box").doubt());
+    Optional<String> doubt = Optional.of(EarlierFaults.REASON);
+    assertEquals(doubt, completed(rule + "// one\rp(2).", "box").doubt());
+    String prefixed = rule + ".decl a_b.e(x: number) p(x) :- a_b.e(x).";
+    assertEquals(Optional.empty(), completed(prefixed, "box", "a_b").doubt());
+    assertEquals(doubt, completed(prefixed, "a@b", "a_b").doubt());
+  }
+
+  @Test
+  void aTextThatIsItselfFaultyIsNeverRunAgain() {
+    String rule = ".decl p(x: symbol) .output p ";
+    assertFalse(completed(rule + "p(\"a\"). // \uFFFD", "box").hasFaultyText());
+    assertTrue(completed(rule + "p(\"\uFFFD\").", "box").hasFaultyText());
+    assertFalse(completed(".include \"lineage\"", "box").hasFaultyText());
+    assertTrue(completed(".include \"mergers\"", "box").hasFaultyText());
+    String named = ".decl e(id: number) .input e(dataset=\"box\") .output e";
+    assertFalse(completed(named, Map.of("e", "box"), "box", "more").hasFaultyText());
+    assertTrue(completed(named, Map.of("e", "more"), "box", "more").hasFaultyText());
+  }
+
   private static Recipe.Lookup missing(String dataset) {
     return new Recipe.Lookup(dataset, "banned", false, List.of());
   }
@@ -63,6 +88,10 @@ class RecipeLookupsTest {
   }
 
   private static Recipe completed(String text, String... names) {
+    return completed(text, Map.of(), names);
+  }
+
+  private static Recipe completed(String text, Map<String, String> use, String... names) {
     List<String> datasets = List.of(names);
     String linked =
         Linker.link(
@@ -73,7 +102,7 @@ class RecipeLookupsTest {
             name -> name.equals("box") ? List.of(RelationSchema.ofNumbers("e", "id")) : List.of());
     Optional<String> box = Optional.of("box");
     var options =
-        new Invocation("", "", datasets, Map.of(), Map.of(), List.of(), List.of(), Map.of(), 0);
+        new Invocation("", "", datasets, use, Map.of(), List.of(), List.of(), Map.of(), 0);
     var request =
         new QueryRequest(
             "", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options, Map.of());

@@ -1,9 +1,11 @@
 package org.accrete.verification.endtoend;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +37,11 @@ class OldRecipesUpgradeTest {
         assertRenewed(client);
         assertSavedAgain(client);
         assertWrongAnswersAreKnown(client);
+        assertFaultyTextsAreKnown(client);
+        ExpectedFailure.of(
+            "bugs/wrong-saves-stay-current.md",
+            "included the wrong file",
+            () -> assertEquals(List.of("o"), stale(client, "linked"), "included the wrong file"));
       } finally {
         node.destroyForcibly().waitFor();
       }
@@ -65,14 +72,41 @@ class OldRecipesUpgradeTest {
   /** The backup does not say whether rows were appended, so the user must choose to renew. */
   private static void assertSavedAgain(Shell client) throws Exception {
     client.json("drop copy --relation renamed");
-    Shell.Result skipped =
-        client.run("refresh copy").expect(1, "does not say whether rows were appended");
+    saveAgain(client, "copy", "does not say whether rows were appended");
+    assertRows(client, "copy");
+  }
+
+  private static void saveAgain(Shell client, String dataset, String reason) throws Exception {
+    Shell.Result skipped = client.run("refresh " + dataset).expect(1, reason);
     for (String command :
         skipped.err().lines().filter(line -> line.strip().startsWith("accrete query")).toList()) {
       client.script(command).expect(0);
     }
-    assertEquals(List.of(), stale(client, "copy"));
-    assertRows(client, "copy");
+    assertEquals(List.of(), stale(client, dataset));
+  }
+
+  private static void assertFaultyTextsAreKnown(Shell client) throws Exception {
+    client.json("query merger-rates --param bin_width=1 --dataset trees -D fresh");
+    List<String> fresh = client.sortedLines("fresh/merger_rate.csv");
+    for (String dataset : List.of("library", "library@paper", "own")) {
+      assertEquals(List.of("merger_rate"), stale(client, dataset));
+      assertNotEquals(fresh, rows(client, dataset, "merger_rate"));
+    }
+    client.json("refresh library");
+    saveAgain(client, "own", "until it has been saved again");
+    assertEquals(fresh, rows(client, "library", "merger_rate"));
+    assertEquals(fresh, rows(client, "own", "merger_rate"));
+    assertEquals(List.of(), stale(client, "library"));
+
+    assertEquals(List.of("1"), rows(client, "twice", "o"));
+    client.json("refresh twice");
+    assertEquals(List.of("3"), rows(client, "twice", "o"));
+    assertEquals(List.of("2"), rows(client, "linked", "o"));
+  }
+
+  private static List<String> rows(Shell client, String dataset, String relation) throws Exception {
+    client.json("query -e \".output %s\" -D rows --dataset %s".formatted(relation, dataset));
+    return client.sortedLines("rows/" + relation + ".csv");
   }
 
   private static void assertWrongAnswersAreKnown(Shell client) throws Exception {
