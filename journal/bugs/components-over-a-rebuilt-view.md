@@ -13,6 +13,6 @@ with](appends-restart-a-query.md). If the links are lost, the slices are made ag
 derived tables were read for the same mistake. An increment of an index is named after its base's id, the labelling after the
 forest's ids, and the giant after its pivot and now its links. The rest hold rows that the program alone decides.
 
-**Test.** `PlannedComponentsTest.slicesAreNotMixedWhenAnotherQueryRebuildsTheirLinks`. The random programs of
+**Test.** `PlannedComponentsTest.floodsAreNotMixedWhenAnotherQueryRebuildsTheirLinks`. The random programs of
 `PlansAgreeTest` and `PlannedComponentsTest` now have cached tables dropped and rebuilt between stages, and
 `answersOverViewsThatComeAndGoAreTheReferences` finds the bug when the fix is taken out.
