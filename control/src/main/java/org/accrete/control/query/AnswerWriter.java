@@ -69,16 +69,18 @@ public final class AnswerWriter {
       Map<NodeId, CompletableFuture<DurablePart>> coldCopies,
       long epoch,
       long sinceMillis,
-      long patienceMillis) {
+      long patienceMillis,
+      CompletableFuture<Long> syncedAtMillis) {
     boolean awaitsColdCopies() {
       return part.state() == Future.State.SUCCESS
           && !coldCopies.values().stream().allMatch(Future::isDone);
     }
 
-    /** A cold replica gets twice as long, so that it is late only if it is the slowest by far. */
+    /** A cold replica is late only if it takes twice as long as the others did. */
     boolean isOver(long nowMillis) {
       return awaitsColdCopies()
-          ? nowMillis > sinceMillis + 2 * patienceMillis
+          ? nowMillis - sinceMillis
+              > 2 * Math.max(FIRST_PATIENCE_MILLIS, syncedAtMillis.getNow(nowMillis) - sinceMillis)
           : part.isDone() || nowMillis > sinceMillis + patienceMillis;
     }
   }
@@ -208,7 +210,13 @@ public final class AnswerWriter {
       }
     }
     return new Write(
-        answers, part, coldCopies, state.epoch().number(), workingState.millis(), patienceMillis);
+        answers,
+        part,
+        coldCopies,
+        state.epoch().number(),
+        workingState.millis(),
+        patienceMillis,
+        part.thenApply(_ -> workingState.millis()));
   }
 
   private CompletableFuture<DurablePart> waking(CompletableFuture<DurablePart> stored) {

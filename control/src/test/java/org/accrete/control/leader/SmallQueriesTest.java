@@ -226,6 +226,18 @@ class SmallQueriesTest {
   }
 
   @Test
+  void aColdReplicaGetsNoLongerBecauseEarlierWritesWereSlow() {
+    submit(1);
+    LeaderFixture.NODES.forEach(node -> silentColdReplicas.add(node.id()));
+    attempts.getLast().answer();
+    cluster.pass(800);
+    assertEquals(3, writes.size());
+    sync(writes.getLast());
+    cluster.pass(500);
+    assertEquals(4, writes.size());
+  }
+
+  @Test
   void aColdReplicaThatIsNearlyFullIsNotWaitedFor() {
     NodeId full = cluster.state().view().liveIds().getLast();
     silentColdReplicas.add(full);
