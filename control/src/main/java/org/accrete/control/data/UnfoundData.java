@@ -97,14 +97,6 @@ public final class UnfoundData {
 
   /** Those of these tables that have yet to be found. */
   public List<Long> among(Stream<Long> tables) {
-    LostDecisions gap = state.find(LostDecisions.class, 0).orElse(null);
-    if (gap == null) {
-      return List.of();
-    }
-    Set<Long> found = Set.copyOf(gap.found());
-    return tables
-        .filter(each -> each < gap.firstOwnTable() && !found.contains(each))
-        .distinct()
-        .toList();
+    return state.find(LostDecisions.class, 0).map(gap -> gap.unfound(tables)).orElse(List.of());
   }
 }

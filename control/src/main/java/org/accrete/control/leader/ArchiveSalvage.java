@@ -45,13 +45,22 @@ final class ArchiveSalvage {
     List<Long> queries =
         StoredCodec.decode(CatalogueEdits.class, records.within(bytes)).puts().stream()
             .filter(QueryOutcome.class::isInstance)
-            .map(entry -> ((QueryOutcome) entry).query())
-            .filter(query -> state.find(QueryOutcome.class, query).isPresent())
+            .map(QueryOutcome.class::cast)
+            .filter(this::isInCatalogue)
+            .map(QueryOutcome::query)
             .sorted()
             .toList();
     if (!queries.isEmpty()) {
       candidates.add(new Candidate(new AnswerFile.Slice(file, records), queries));
     }
+  }
+
+  /** A query that has run again since some recovery ended at another time. */
+  private boolean isInCatalogue(QueryOutcome archived) {
+    return state
+        .find(QueryOutcome.class, archived.query())
+        .filter(own -> own.atMillis() == archived.atMillis())
+        .isPresent();
   }
 
   void step() {

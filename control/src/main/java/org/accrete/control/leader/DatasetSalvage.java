@@ -190,7 +190,9 @@ final class DatasetSalvage {
       return;
     }
     DatasetRecord.Contents contents = DatasetRecord.Contents.decode(bytes);
-    if (contents.serial() >= latestSerials.getOrDefault(contents.dataset(), gap.firstLostTable())) {
+    if (contents.serial()
+        >= latestSerials.getOrDefault(
+            contents.dataset(), gap.firstLostSerial(contents.dataset()))) {
       latestSerials.put(contents.dataset(), contents.serial() + 1);
       candidates.put(contents.dataset(), contents);
     }

@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
@@ -32,13 +33,18 @@ public final class FirstState {
             used.nextTable() + TABLE_GAP + Math.floorMod(cluster, TABLE_GAP),
             farBeyond(used.nextQuery()),
             farBeyond(used.lastVersion())));
-    long firstLost =
+    Map<String, Long> soughtBefore =
         state
             .find(LostDecisions.class, 0)
-            .map(LostDecisions::firstLostTable)
-            .orElse(used.nextTable());
+            .map(earlier -> earlier.stillSought(state.all(DatasetEntry.class)))
+            .orElse(Map.of());
     state.put(
-        new LostDecisions(firstLost, state.counters().nextTable(), state.counters().lastVersion()));
+        new LostDecisions(
+            used.nextTable(),
+            state.counters().nextTable(),
+            state.counters().lastVersion(),
+            List.of(),
+            soughtBefore));
     state.all(HistoryConflict.class).forEach(conflict -> state.remove(conflict.key()));
     onlyHost(state, coordinators).ifPresent(host -> confineTo(host, state));
     return begin(cluster, last.version() + 1, last.time(), state);

@@ -1,7 +1,11 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.control.api.DatasetName;
 import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.wire.Tag;
@@ -14,13 +18,16 @@ import org.accrete.core.wire.Tag;
  * @param firstOwnTable the lowest that this cluster issues
  * @param lastFormerVersion this cluster's own versions are higher
  * @param found the former tables that have been seen whole since, and so had not been freed
+ * @param soughtBefore for each data set that an earlier recovery had yet to find, what {@code
+ *     firstLostTable} was then. Any other has moved on from the records of that time.
  */
 @Tag(74)
 public record LostDecisions(
     @Tag(1) long firstLostTable,
     @Tag(2) long firstOwnTable,
     @Tag(3) long lastFormerVersion,
-    @Tag(4) List<Long> found)
+    @Tag(4) List<Long> found,
+    @Tag(5) Map<String, Long> soughtBefore)
     implements CatalogueEntry {
   private static final int ORDINALS = 64;
 
@@ -31,12 +38,35 @@ public record LostDecisions(
   public static final int FIRST_ARCHIVE_ORDINAL = FIRST_RECORD_ORDINAL + ORDINALS;
 
   public LostDecisions(long firstLostTable, long firstOwnTable, long lastFormerVersion) {
-    this(firstLostTable, firstOwnTable, lastFormerVersion, List.of());
+    this(firstLostTable, firstOwnTable, lastFormerVersion, List.of(), Map.of());
   }
 
   public LostDecisions withFound(List<Long> tables) {
     List<Long> all = Stream.concat(found.stream(), tables.stream()).toList();
-    return new LostDecisions(firstLostTable, firstOwnTable, lastFormerVersion, all);
+    return new LostDecisions(firstLostTable, firstOwnTable, lastFormerVersion, all, soughtBefore);
+  }
+
+  /** Those of these tables that have yet to be found. */
+  public List<Long> unfound(Stream<Long> tables) {
+    Set<Long> seen = Set.copyOf(found);
+    return tables.filter(each -> each < firstOwnTable && !seen.contains(each)).distinct().toList();
+  }
+
+  /** A record of the data set with a lower serial says nothing that the log does not. */
+  public long firstLostSerial(String dataset) {
+    return soughtBefore.getOrDefault(dataset, firstLostTable);
+  }
+
+  /** What a further recovery takes over as {@link #soughtBefore}. */
+  Map<String, Long> stillSought(List<DatasetEntry> datasets) {
+    Map<String, Long> sought = new TreeMap<>();
+    for (DatasetEntry each : datasets) {
+      if (!unfound(each.relations().stream().flatMap(stored -> stored.allTables().stream()))
+          .isEmpty()) {
+        sought.computeIfAbsent(DatasetName.parse(each.name()).dataset(), this::firstLostSerial);
+      }
+    }
+    return sought;
   }
 
   /** No block of a load may have one of those ordinals. */

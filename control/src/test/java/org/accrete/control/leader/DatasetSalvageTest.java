@@ -13,9 +13,11 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Baseline;
+import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
+import org.accrete.control.state.FirstState;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.RecipeEntry;
@@ -135,6 +137,35 @@ class DatasetSalvageTest extends QueryScenario {
     cluster.replaceLeader();
     cluster.pass(20_000);
     assertEquals(List.of(own), cluster.segmentsOf("sea"));
+  }
+
+  /** The holders of both data sets start late. */
+  @Test
+  void aSecondRecoveryTakesOlderRecordsOnlyForWhatTheFirstHadNotFound() {
+    long first = cluster.load("sea", 10);
+    long heir = recoverWithoutHeir();
+    Part unused = new Part(1_001, 0, LostDecisions.FIRST_RECORD_ORDINAL, 1, 8, 0);
+    DatasetEntry sea = cluster.state().find(DatasetEntry.class, "sea").orElseThrow();
+    List<CatalogueEntry> abandoned =
+        List.of(sea.withRewritten(sea.find("edge").orElseThrow().in(List.of(heir))));
+    cluster.answerFiles.put(
+        unused, new DatasetRecord.Contents("sea", 1_002, 4, abandoned).encode());
+    cluster.ask(
+        new LeaderRequest.AddTag(LeaderFixture.ADA, "tag", "sea", "paper"), LeaderReply.Done.class);
+
+    Catalogue recovered = new Catalogue();
+    recovered.apply(
+        FirstState.recoveredFrom(cluster.committedState.asLogEntry(), 7, cluster.coordinators)
+            .edits());
+    cluster.unavailable.add(first);
+    cluster.unknownRecords = List.of(RECORD, unused);
+    RepartitioningTest.takeOverAfter(
+        cluster, List.of(recovered.get(LostDecisions.class, 0), recovered.counters()), List.of());
+    cluster.pass(20_000);
+
+    assertEquals(List.of(first), cluster.segmentsOf("sea"));
+    assertEquals(1, cluster.state().tagsOf("sea").size());
+    assertEquals(List.of(heir), cluster.segmentsOf("sky"));
   }
 
   @Test
