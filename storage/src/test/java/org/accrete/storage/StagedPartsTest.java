@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
@@ -39,6 +40,16 @@ class StagedPartsTest {
     }
     endStaging();
     assertReportsAreTrue();
+  }
+
+  @Test
+  void oneThatIsLostLeavesNothingToRepair() {
+    cluster.commit(part);
+    cluster.node(0).kill();
+    cluster.place(2, 1);
+    cluster.runFor(30);
+    assertEquals(Set.of(part), cluster.node(2).storage.report().unavailable());
+    assertEquals(Set.of(0), cluster.node(2).storage.report().repairedPartitions());
   }
 
   @Test

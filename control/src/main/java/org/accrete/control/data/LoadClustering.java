@@ -101,6 +101,28 @@ record LoadClustering(
     return load.clusteredBy(clusterings.start(load.caller(), "load of " + request.dataset(), jobs));
   }
 
+  /**
+   * Ends the query if it waits for a block that only the client can make again, since no partition
+   * moves under a stage that can save nothing.
+   */
+  void suspendIfStalled(LoadEntry load) {
+    if (isRunning(load)
+        && !Collections.disjoint(load.stagedTables(), replicaTracker.unavailable())) {
+      end(load);
+      workingState.put(load.clusteredBy(0));
+      workingState.logAfterCommit(
+          "load " + load.id() + " has lost a block, and is not sorted until its client returns");
+    }
+  }
+
+  /** Staged blocks with any rows have a query, unless it has been suspended. */
+  boolean isSuspended(LoadEntry load) {
+    return load.phase() == LoadEntry.Phase.CLOSING
+        && load.query() == 0
+        && load.stagedTables().stream()
+            .anyMatch(table -> !workingState.state().parts(table).isEmpty());
+  }
+
   void end(LoadEntry load) {
     clusterings.end(load.query());
   }

@@ -41,6 +41,9 @@ public final class LoadManager {
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long POLL_MILLIS = 1000;
 
+  /** A client that is there asks every second. */
+  private static final long SILENCE_MILLIS = 60_000;
+
   /** By then the nodes have deleted the files of a clustering that failed. */
   private static final long DELETION_MILLIS = 4_000;
 
@@ -215,6 +218,9 @@ public final class LoadManager {
   public void step() {
     blocks.step();
     usage.step();
+    state.all(LoadEntry.class).stream()
+        .filter(load -> registry.idleMillis(load.id()) > SILENCE_MILLIS)
+        .forEach(clustering::suspendIfStalled);
     registry.expired().forEach(this::expire);
   }
 
@@ -228,13 +234,14 @@ public final class LoadManager {
     }
   }
 
-  /** Closes the load if it is open and there is room in the log. */
+  /** Closes the load if it is open and there is room in the log, or resumes its clustering. */
   private boolean isClosed(LoadEntry load, long expected) {
-    if (load.phase() != LoadEntry.Phase.OPEN) {
+    boolean isOpen = load.phase() == LoadEntry.Phase.OPEN;
+    if (!isOpen && !clustering.isSuspended(load)) {
       return true;
     }
     requireUnchanged(load);
-    if (!blocks.close(load, expected)) {
+    if (isOpen && !blocks.close(load, expected)) {
       return false;
     }
 

@@ -92,7 +92,7 @@ final class LoadRegistry {
     return RequestReceipt.name("failed-load", owner, Long.toString(load));
   }
 
-  private long idleMillis(long load) {
+  long idleMillis(long load) {
     return workingState.millis() - touchedAtMillis.getOrDefault(load, workingState.millis());
   }
 }

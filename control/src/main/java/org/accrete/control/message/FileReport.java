@@ -16,7 +16,8 @@ import org.accrete.core.usage.ResourceUsage;
  *
  * @param serial orders one node's reports
  * @param partial partitions placed on it, in any role, of which it lacks some part
- * @param repairing those of them that lack more than lost parts of data sets and answers
+ * @param repairing those of them that lack more than lost parts of data sets, answers and staged
+ *     tables
  * @param lacking the tables of which it lacks a part as an owner or a backup
  * @param fetchingCold the tables that it is fetching as a cold replica
  * @param lost the parts that it needs, and that no live node has

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
@@ -47,6 +48,55 @@ class LoadingTest {
     assertEquals(List.of(), datasets());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
+  }
+
+  @Test
+  void aLoadThatHasLostABlockAndItsClientRunsNoStageUntilTheClientReturns() {
+    cluster.clusters = false;
+    LoadRequest request =
+        new LoadRequest(
+            "r",
+            "sky",
+            List.of(LeaderFixture.EDGE),
+            false,
+            List.of(),
+            true,
+            Optional.empty(),
+            Map.of());
+    long load =
+        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    cluster.putBlock(load, 0, 10);
+    LeaderRequest close = new LeaderRequest.CloseLoad(ADA, load, 1);
+    var _ = cluster.send(close);
+    cluster.pass(120_000);
+    List<Long> stages = stages();
+    assertEquals(1, stages.size());
+
+    cluster.unavailable.add(load);
+    for (int poll = 0; poll < 4; poll++) {
+      var _ = cluster.deliver(close, Optional.empty());
+      cluster.pass(30_000);
+    }
+    assertEquals(stages, stages());
+    cluster.pass(60_000);
+    assertEquals(List.of(), stages());
+
+    cluster.replaceLeader();
+    var status = cluster.send(close);
+    cluster.pass(2_000);
+    assertEquals(
+        Optional.of(
+            new LeaderReply.Clustering(new ClusteringStatus(false, Map.of("edge", List.of(0))))),
+        status.get());
+    cluster.unavailable.clear();
+    cluster.clusters = true;
+    cluster.pass(2_000);
+    assertEquals(10, commit(load, 1).relations().getFirst().rows());
+    assertFalse(cluster.segmentsOf("sky").contains(load));
+  }
+
+  private List<Long> stages() {
+    return cluster.state().all(RunningStage.class).stream().map(RunningStage::id).toList();
   }
 
   @Test

@@ -78,13 +78,14 @@ public final class ReplicaRepair {
   }
 
   /**
-   * The partitions of which it lacks no part, or only parts of answers and data sets among these.
+   * The partitions of which it lacks no part, or only parts of answers, data sets and staged tables
+   * among these.
    */
   public Set<Integer> wholeBut(Set<Part> lost) {
     Map<Integer, Integer> missing = new HashMap<>(missingByPartition);
     missing.putAll(cold.missingByPartition());
     lost.stream()
-        .filter(part -> view.isIrreplaceable(part.table()))
+        .filter(part -> view.isIrreplaceable(part.table()) || view.isStaged(part))
         .filter(part ->
             cold.counts(part) || missingByTable.getOrDefault(part.table(), Set.of()).contains(part))
         .forEach(part -> missing.merge(view.partitionOf(part), -1, Integer::sum));

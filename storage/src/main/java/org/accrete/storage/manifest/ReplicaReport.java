@@ -11,7 +11,8 @@ import org.accrete.core.table.Part;
  * @param version the manifest's
  * @param completePartitions the partitions placed on this node, in any role, of which it holds
  *     every committed part that it should, verified and fsynced
- * @param repairedPartitions those too that lack only unavailable parts of irreplaceable tables
+ * @param repairedPartitions those too that lack only unavailable parts of irreplaceable or staged
+ *     tables
  * @param incompleteTables the committed tables of which it lacks a part as an owner or a backup
  * @param fetchingCold those that it is fetching as a cold replica
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
