@@ -7,7 +7,7 @@
 **Cause.** Such a block has one copy, and only the client can make it again. Its owner counted it as a copy that had yet to be made. The sorting stage also waited for it, so it took no checkpoint, and handovers wait for one.
 
 **Fix.** A lost part of a staged table no longer counts as under-replicated, as [a lost answer](lost-answer-holds-up-a-drain.md) does not. If a load lacks a block and its client has been silent for a minute, the leader ends the sorting and keeps the load.
-The client's next `close` or `commit` begins the sorting again. In the tester's case the partitions now move a minute after the client's end, and the drain returns.
+The client's next `close` or `commit` begins the sorting again. In the tester's case the partitions now move a minute after the client's end, and the drain returns. On four real nodes, a client that was paused for that minute then finished its load, and a query over it had the right digest.
 
 **Weighed and not built.** Giving such a load up after a minute would break the promise to keep an idle one for 15. Handing over without checkpoints would cost a client that is still there all of its sorting.
 
