@@ -18,6 +18,14 @@ public final class OptionConverters {
     }
   }
 
+  /** For options that take a size, or 0 for none. */
+  public static final class BytesOrZero implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return text.equals("0") ? 0L : OptionConverters.convert(text, Units::parseBytes);
+    }
+  }
+
   /** For options that take a large count. */
   public static final class Count implements ITypeConverter<Long> {
     @Override

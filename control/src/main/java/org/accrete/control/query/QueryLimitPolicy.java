@@ -31,6 +31,12 @@ final class QueryLimitPolicy {
     } else if (request.timeLimitMillis() > policy.maxTimeMillis()) {
       throw tooMuch("a time limit of " + policy.maxTimeMillis() / 1000 + " s");
     }
+    checkQuota(request, stored, state);
+  }
+
+  private static void checkQuota(
+      QueryRequest request, Map<String, List<Long>> stored, Catalogue state) {
+    ClusterPolicy policy = state.policy();
     List<Table> inputs = stored.values().stream().flatMap(List::stream).map(state::table).toList();
     long mostBytes =
         policy.maxQuotaBytes() > 0
@@ -38,6 +44,17 @@ final class QueryLimitPolicy {
             : defaultQuotaBytes(inputs, state.members());
     if (request.quotaBytes() > mostBytes) {
       throw tooMuch("a quota of " + (mostBytes >> 20) + " MiB");
+    }
+  }
+
+  /**
+   * A saved request may date from before the ceilings, and its query is held to them as a running
+   * one is. Only the default ceiling on quotas is not applied while a query runs.
+   */
+  static void checkSaved(
+      Caller caller, QueryRequest request, Map<String, List<Long>> stored, Catalogue state) {
+    if (!caller.operator() && state.policy().maxQuotaBytes() == 0) {
+      checkQuota(request, stored, state);
     }
   }
 

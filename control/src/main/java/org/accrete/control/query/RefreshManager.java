@@ -290,7 +290,7 @@ public final class RefreshManager {
         new ArrayList<>(
             results.checkReading(refresh, run.recipe(), binding.read(), bound.lookups()));
     notes.addAll(bound.inputs().notes());
-    QueryLimitPolicy.check(refresh.caller(), bound.request(), binding.tables(), state);
+    QueryLimitPolicy.checkSaved(refresh.caller(), bound.request(), binding.tables(), state);
     long query = workingState.issueQuery();
     boolean afresh = bound.baseline().equals(Baseline.NONE);
     workingState.put(refresh.withQuery(query).with(refresh.work().orElseThrow().running(afresh)));

@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.PolicyChange;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
@@ -38,6 +42,26 @@ class RefreshTest extends SavingScenario {
     assertEquals(List.of("reach", "next"), ended.refreshed());
     assertEquals(2, ended.queries().size());
     assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void ceilingsThatWereLoweredSinceASaveDoNotKeepItStale() {
+    QueryRequest generous =
+        new QueryRequest(
+            "long",
+            "p.dl",
+            REACH.replace("reach", "far"),
+            Optional.of("sky"),
+            Map.of(),
+            Optional.of("sky"),
+            36_000_000,
+            1L << 31);
+    finish(submit(ADA, generous));
+    append(10);
+    PolicyChange lower = PolicyChange.ofLimits(Optional.of(7_200_000L), Optional.of(1L << 30));
+    cluster.ask(new LeaderRequest.ChangePolicy(Caller.OPERATOR, lower), LeaderReply.Policy.class);
+
+    assertEquals(List.of("reach", "next", "far"), end(begin("a")).refreshed());
   }
 
   @Test

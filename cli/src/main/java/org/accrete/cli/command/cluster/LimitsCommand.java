@@ -26,7 +26,7 @@ public final class LimitsCommand extends Subcommand {
   @Option(
       names = "--max-quota",
       paramLabel = "SIZE",
-      converter = OptionConverters.Bytes.class,
+      converter = OptionConverters.BytesOrZero.class,
       description = "The largest --quota. At first 0, which stands for the default quota.")
   private @Nullable Long maxQuota;
 
