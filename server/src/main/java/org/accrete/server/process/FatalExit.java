@@ -43,10 +43,19 @@ public final class FatalExit {
 
   public static void because(String where, Throwable failure) {
     try {
-      halt("a defect in " + where + "; please report this", failure);
+      halt(reasonFor(where, failure), failure);
     } catch (OutOfMemoryError _) {
       haltWithoutAllocating();
     }
+  }
+
+  /** The JVM reports a mapped page that cannot be read with this error, and names no file. */
+  static String reasonFor(String where, Throwable failure) {
+    return failure instanceof InternalError
+            && String.valueOf(failure.getMessage()).contains("unsafe memory access")
+        ? "a file in the data folder was cut short, or could not be read; have the disk checked,"
+            + " and start the node again, which replaces damaged files"
+        : "a defect in " + where + "; please report this";
   }
 
   /** Staying would fail every load and query that gives this node something to keep. */
