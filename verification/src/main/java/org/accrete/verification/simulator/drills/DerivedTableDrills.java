@@ -142,9 +142,7 @@ final class DerivedTableDrills {
     long query = cluster.submit(reversal(cluster, 60_000));
     advanceWithinFirstStage(cluster, query, 25);
     AtomicLong sealedBytes = new AtomicLong();
-    cluster
-        .network()
-        .watch(frame -> sealedBytes.addAndGet(bytesOfSealedPart(frame, cluster.state().view())));
+    cluster.network().watch(frame -> sealedBytes.addAndGet(bytesOfSealedPart(frame, cluster)));
     cluster.awaitEnd(query);
     cluster.assertAtMost("bytes of the answer that were sent", sealedBytes.get(), 0);
     cluster.destroy(List.of(cluster.random().pick(cluster.workers())));
@@ -291,15 +289,20 @@ final class DerivedTableDrills {
   }
 
   /** A cold replica has no runs to merge, so what it is sent does not count. */
-  private static long bytesOfSealedPart(SimulatedNetwork.Frame frame, ClusterView view) {
+  private static long bytesOfSealedPart(SimulatedNetwork.Frame frame, DrillCluster cluster) {
     if (frame.traffic() != Network.Traffic.PARTS) {
       return 0;
     }
     StorageFrame decoded = StorageFrame.decode(frame.bytes());
     Predicate<Part> mustBeSent =
-        part ->
-            TemporaryRuns.contains(part)
-                || view.placement().get(view.partitionOf(part)).cold().contains(frame.to());
+        part -> {
+          if (TemporaryRuns.contains(part)) {
+            return true;
+          }
+          // This replays the whole log, so it must not be done for every frame.
+          ClusterView view = cluster.state().view();
+          return view.placement().get(view.partitionOf(part)).cold().contains(frame.to());
+        };
     boolean isNeeded =
         switch (decoded.message()) {
           case StorageMessage.Offer offer -> mustBeSent.test(offer.part());
