@@ -9,10 +9,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.harness.FakeCoordinators.Rewound;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -80,19 +82,27 @@ final class UnsavedWorkTest {
 
   @Test
   void aLostSliceCountsAsRedoing() {
+    double seconds = secondsOfRedoingAfter(cluster::crash);
+    assertTrue(seconds >= 14, seconds + " s");
+  }
+
+  /** The event begins an epoch, and is told which node is 15 seconds into a slice. */
+  private double secondsOfRedoingAfter(Consumer<NodeId> event) {
+    double[] seconds = {0};
     countPairs(
         1,
         250,
         () -> {
           long begun = cluster.nanos();
           assertTrue(runUntil(_ -> secondsSince(begun) >= 15, SECOND / 10));
-          cluster.crash(
+          event.accept(
               Collections.max(progress().nodes(), Comparator.comparingLong(NodeLoad::joined))
                   .node());
-          long crashed = cluster.nanos();
+          long happened = cluster.nanos();
           assertTrue(runUntil(seen -> seen.epoch() == 2 && !seen.redoing(), SECOND / 10));
-          assertTrue(secondsSince(crashed) >= 14, secondsSince(crashed) + " s");
+          seconds[0] = secondsSince(happened);
         });
+    return seconds[0];
   }
 
   @Test
