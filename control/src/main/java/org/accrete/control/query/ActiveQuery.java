@@ -83,6 +83,11 @@ final class ActiveQuery {
   /** The stage that was given up with that table. The query is behind until it has caught up. */
   Optional<AbandonedStage> abandonedStage = Optional.empty();
 
+  /** The last epoch in which its stage went back to the start, and when it will have caught up. */
+  long restartEpoch;
+
+  long behindUntilMillis;
+
   ActiveQuery(SubmissionEntry submission, CompletableFuture<CompiledQuery> compiled) {
     this.submission = submission;
     this.compiled = compiled;

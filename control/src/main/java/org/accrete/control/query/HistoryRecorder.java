@@ -79,6 +79,7 @@ final class HistoryRecorder {
     sample(run, stage, false);
     progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
     chargeForHandovers(run, stage);
+    chargeForARestart(run, stage);
     boolean caughtUp =
         run.abandonedStage
             .map(lost ->
@@ -86,7 +87,7 @@ final class HistoryRecorder {
                     && workingState.millis() - stage.startedAtMillis() >= lost.millis())
             .orElse(!run.rebuilding);
     if (caughtUp
-        && hasMadeUpForARestart(run, stage)
+        && workingState.millis() >= run.behindUntilMillis
         && state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent()) {
       progress(stage)
           .filter(seen -> seen.epoch() == state.epoch().number())
@@ -163,25 +164,30 @@ final class HistoryRecorder {
   }
 
   /**
-   * A stage that had checkpoints and was rewound to its start has lost all the time since it last
-   * began, even if the survivors' facts let it fire them again sooner.
+   * A stage that is rewound to its start has lost all the time since it last began, even if the
+   * survivors' facts let it fire them again sooner. If it is planned for recomputing, the survivors
+   * know better what that costs, unless there are none.
    */
-  private boolean hasMadeUpForARestart(ActiveQuery run, RunningStage stage) {
+  private void chargeForARestart(ActiveQuery run, RunningStage stage) {
+    Rewind last = stage.rewinds().getLast();
     if (stage.rewinds().size() == 1
-        || stage.rewinds().getLast().point() > Rewind.NOTHING
-        || stage.plan().recovery() == StagePlan.Recovery.RECOMPUTE) {
-      return true;
+        || last.epoch() != state.epoch().number()
+        || last.epoch() == run.restartEpoch
+        || last.point() > Rewind.NOTHING
+        || (stage.plan().recovery() == StagePlan.Recovery.RECOMPUTE
+            && last.ahead() > Rewind.NOTHING)) {
+      return;
     }
-    List<QueryHistoryEntry.Recovery> recoveries =
-        state.get(QueryHistoryEntry.class, run.id()).recoveries();
-    if (recoveries.isEmpty()) {
-      return true;
-    }
-    long faultMillis = recoveries.getLast().atMillis();
+    run.restartEpoch = last.epoch();
+    QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
+    List<QueryHistoryEntry.Recovery> recoveries = history.recoveries();
     long lastFaultMillis =
         recoveries.size() > 1 ? recoveries.get(recoveries.size() - 2).atMillis() : 0;
-    return workingState.millis() - faultMillis
-        >= faultMillis - Math.max(stage.startedAtMillis(), lastFaultMillis);
+    long begunMillis = Math.max(stage.startedAtMillis(), lastFaultMillis);
+    history
+        .openRecovery()
+        .ifPresent(fault ->
+            run.behindUntilMillis = workingState.millis() + fault.atMillis() - begunMillis);
   }
 
   /** A query that has nothing to do again, and waits only for others, has got over its faults. */
@@ -195,6 +201,7 @@ final class HistoryRecorder {
 
   void recovered(ActiveQuery run) {
     run.rebuilding = false;
+    run.behindUntilMillis = 0;
     run.abandonedStage = Optional.empty();
     closeRecoveries(run, Long.MAX_VALUE);
   }

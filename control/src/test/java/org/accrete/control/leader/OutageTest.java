@@ -6,11 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.Member;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time in which no node runs. */
 class OutageTest extends QueryScenario {
@@ -28,6 +33,27 @@ class OutageTest extends QueryScenario {
         (double) BEYOND_THE_TIME_LIMIT.toSeconds(),
         status.recoveries().getFirst().lostSeconds(),
         2);
+  }
+
+  /** No worker remembers how long the stage had run. The index build has no checkpoints. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStageThatItSendsBackToItsStartIsLostToo(boolean hasCheckpoints) throws IOException {
+    long query = submit(ADA, request(hasCheckpoints ? COUNTING : REACH));
+    while ((stage(query).plan().recovery() == StagePlan.Recovery.RECOMPUTE) == hasCheckpoints) {
+      sealWithCopies(query);
+    }
+    showCaughtUp(0);
+    cluster.pass(100_000);
+    cluster.restartAllAfter(20_000);
+    for (int second = 0; second < 200; second++) {
+      // A later handover undoes next to nothing, and must not end the recovery.
+      Rewind rewind = new Rewind(cluster.state().epoch().number(), second, second, List.of());
+      cluster.decide(engine -> engine.rewind(stage(query).id(), rewind, Map.of()));
+      showCaughtUp(0);
+      cluster.pass(950);
+    }
+    assertEquals(120, cluster.status(query).recoveries().getFirst().lostSeconds(), 3);
   }
 
   @Test
