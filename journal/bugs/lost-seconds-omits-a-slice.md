@@ -12,4 +12,7 @@
 
 **Cost.** A few bytes in each checkpoint of a stage with slices.
 
-**What is left.** By reading, a worker that hands one partition over also drops a slice of another, and that time is not reported.
+**A second fix.** Only partitions that had changed their owner were examined. But a worker that hands any partition over drops all of its slices, and a survivor may have let go of one that a rewind needs. A handover 15 seconds into a slice reported 1.4.
+Now each worker counts every pending slice that was begun and that it no longer has, once. `aSliceThatAHandoverDropsCountsAsRedoing` fails without that, in one of its three cases.
+
+The case showed again later, for [another reason](hub-found-late.md).

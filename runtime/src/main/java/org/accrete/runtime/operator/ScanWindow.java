@@ -149,6 +149,10 @@ public final class ScanWindow {
     return groups;
   }
 
+  public int rowsOfFirstKey() {
+    return starts[1];
+  }
+
   /** Whether no later row has the key of one that is here. */
   public boolean endsGroup() {
     return endsGroup;

@@ -273,14 +273,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return Objects.requireNonNull(slicePositions.get(store));
   }
 
-  /** The last generation before work began on a slice that is still pending. */
-  public int beforeUnfinishedSlices() {
-    return slicePositions.values().stream()
-        .flatMapToInt(SlicePositions::unfinishedSince)
-        .map(generation -> generation - 1)
-        .reduce(Generation.EVERYTHING, Math::min);
-  }
-
   /** Asks for the stage to be planned again with this hub in mind. */
   public void report(Hub hub) {
     reportedHubs.add(hub);

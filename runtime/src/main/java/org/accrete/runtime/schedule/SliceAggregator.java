@@ -193,6 +193,15 @@ public final class SliceAggregator implements AutoCloseable {
     rewindsUndergone = rewinds.size();
   }
 
+  /** As {@link SlicePositions#writeOffNextSlice}, unless that slice is under way or kept here. */
+  public int writeOffLostSlice(Partition partition) {
+    long next = positionsOf(partition).firstPending();
+    return (slice != null && slice.members.contains(partition) && slice.start == next)
+            || kept.stream().anyMatch(each -> each.startsWithin(partition, next, next + 1))
+        ? Generation.EVERYTHING
+        : positionsOf(partition).writeOffNextSlice().orElse(Generation.EVERYTHING);
+  }
+
   /** What it keeps only for a rewind. That is a cache, and counts towards no quota. */
   public long spareBytes() {
     return kept.stream().filter(CompleteSlice::isStamped).mapToLong(CompleteSlice::bytes).sum();
@@ -281,6 +290,7 @@ public final class SliceAggregator implements AutoCloseable {
       current.aggregates.forgetRows(reading.window.keys());
       current.cost.beginKey(current.aggregates.bytes());
     }
+    current.cost.beginWindow();
     int rows = reading.nextWindow();
     if (rows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
@@ -292,7 +302,7 @@ public final class SliceAggregator implements AutoCloseable {
   /** A slice cannot end within a key, so only another plan can bound that key's time and memory. */
   private void watchForHub(Progress current) {
     if (current.cost.keyWork > limits.hubWork()
-        || current.cost.keyNanos > SliceLimits.KEY_NANOS
+        || current.cost.expectedKeyNanos(scan().begunOfFirstKey()) > SliceLimits.KEY_NANOS
         || !hasRoomForKey(current)) {
       current
           .members

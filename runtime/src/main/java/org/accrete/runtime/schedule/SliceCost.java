@@ -12,6 +12,7 @@ final class SliceCost {
   long keyNanos;
   long keyWork;
   long bytesBeforeKey;
+  private long windowNanos;
   private long steppedNanos;
 
   SliceCost(long nowNanos) {
@@ -23,6 +24,18 @@ final class SliceCost {
     steppedNanos = nowNanos;
     nanos += gapNanos;
     keyNanos += gapNanos;
+    windowNanos += gapNanos;
+  }
+
+  void beginWindow() {
+    windowNanos = 0;
+  }
+
+  /** What the key will take, if so much of it in this window has been begun. */
+  long expectedKeyNanos(double begun) {
+    return windowNanos < SliceLimits.TELLING_NANOS
+        ? keyNanos
+        : keyNanos + (long) (windowNanos * (1 / begun - 1));
   }
 
   /** The slice's aggregates take so many bytes. */

@@ -19,7 +19,10 @@ public record SliceLimits(long rows, long nanos, long hubWork) {
   /** A window of keys that takes longer has a hub. */
   static final long KEY_NANOS = 15_000_000_000L;
 
-  /** So has one that needs more memory, whose hash tables could not grow in one short step. */
+  /** After so long, its first rows show that well enough. Two pauses count for less. */
+  static final long TELLING_NANOS = KEY_NANOS / 3;
+
+  /** One that needs more memory has a hub too: its tables could not grow in one short step. */
   static final long MOST_KEY_BYTES = 256 << 20;
 
   /** One that needs more than this must reserve it, and has a hub if it is refused. */

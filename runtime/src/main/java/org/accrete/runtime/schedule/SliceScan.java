@@ -43,6 +43,12 @@ final class SliceScan {
     return from < windowRows;
   }
 
+  /** The fraction of the window's first key that has been begun. Only that key can be large. */
+  double begunOfFirstKey() {
+    return Math.min(
+        1, (double) Math.ceilDiv(started, chains.size()) * vectorRows / window.rowsOfFirstKey());
+  }
+
   /** As {@link ScanWindow#next}. */
   int nextWindow() {
     started = 0;

@@ -2,7 +2,8 @@ package org.accrete.runtime.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.accrete.core.table.HashRange;
 import org.accrete.runtime.state.SequentialPending.Mark;
 
@@ -60,11 +61,12 @@ public final class SlicePositions implements FactSource {
     }
   }
 
-  /** The generation in which work began on the first pending position, if it has. */
-  public IntStream unfinishedSince() {
-    return beginnings.stream()
-        .filter(each -> each.position() == firstPending())
-        .mapToInt(Mark::generation);
+  /** Forgets any work on the first pending position, and gives the last generation before it. */
+  public OptionalInt writeOffNextSlice() {
+    Optional<Mark> begun =
+        beginnings.stream().filter(each -> each.position() == firstPending()).findFirst();
+    begun.ifPresent(beginnings::remove);
+    return begun.stream().mapToInt(each -> each.generation() - 1).findFirst();
   }
 
   public List<Mark> beginnings() {

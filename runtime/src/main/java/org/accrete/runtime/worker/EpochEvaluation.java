@@ -112,7 +112,9 @@ final class EpochEvaluation implements AutoCloseable {
   private long ranUntilNanos;
   private FrontierStats frontier = FrontierStats.NONE;
 
-  /** The partitions have undergone the rewind, and {@code replay} includes it. */
+  /**
+   * The partitions and {@code slices} have undergone the rewind, and {@code replay} includes it.
+   */
   EpochEvaluation(
       WorkerContext context,
       StageAssignment assignment,
@@ -193,7 +195,6 @@ final class EpochEvaluation implements AutoCloseable {
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
     this.slices = slices;
-    slices.beginEpoch(assignment, partitions);
     Map<Integer, KeyColumns> orderedChannels =
         assignment.fragmentedPlan.keysOfIndexesOver(
             (long) byNumber.length * limits.vectorRows() * limits.vectorRows());

@@ -2,6 +2,7 @@ package org.accrete.runtime.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Reservation;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -10,6 +11,7 @@ import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PipelineCounters;
+import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.schedule.SliceAggregator;
 import org.accrete.runtime.schedule.SliceLimits;
@@ -44,8 +46,13 @@ final class SliceAggregators implements AutoCloseable {
     room = scratch.memory.reserve();
   }
 
-  /** The partitions have undergone the epoch's rewind. */
-  void beginEpoch(StageAssignment assignment, List<Partition> partitions) {
+  /**
+   * The partitions have undergone the epoch's rewind. Gives the last generation before work began
+   * on a slice that has been lost or dropped. Checkpoints go on beside a slice, so that may be long
+   * before the rewind's point.
+   */
+  int beginEpoch(StageAssignment assignment, List<Partition> partitions) {
+    List<Partition> concerned = Stream.concat(owned.stream(), partitions.stream()).toList();
     // Operators keep arrays in the partitions that they have run in.
     if (!partitions.containsAll(owned)) {
       close();
@@ -58,6 +65,9 @@ final class SliceAggregators implements AutoCloseable {
           .forEach(each -> aggregators.add(open(each, assignment)));
     }
     aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order));
+    return aggregators.stream()
+        .flatMapToInt(each -> concerned.stream().mapToInt(each::writeOffLostSlice))
+        .reduce(Generation.EVERYTHING, Math::min);
   }
 
   /** As {@link SliceAggregator#run}, for one aggregate after another. */

@@ -15,6 +15,7 @@ import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.SharedCredit;
 import org.accrete.runtime.output.SealProgress;
+import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageProgress.Phase;
@@ -211,12 +212,8 @@ final class StageTask implements AutoCloseable {
     // The lost owner of a partition may have been deep in a firing, which is now the next one.
     long interrupted = partitions.values().stream().anyMatch(each -> each.takenOver) ? 1 : 0;
     long pendingAgain = interrupted + recovery.rewind(rewinds);
-    // Checkpoints go on beside a slice, so its lost owner may have begun it long before the point.
-    int lostAfter =
-        partitions.values().stream()
-            .filter(each -> !evaluated.contains(each))
-            .mapToInt(each -> each.partition.beforeUnfinishedSlices())
-            .reduce(rewinds.getLast().point(), Math::min);
+    List<Partition> owned = partitions.values().stream().map(each -> each.partition).toList();
+    int lostAfter = Math.min(rewinds.getLast().point(), slices.beginEpoch(assignment, owned));
     replay.tookOverSeals(
         partitions.values().stream()
             .filter(each -> !evaluated.contains(each))

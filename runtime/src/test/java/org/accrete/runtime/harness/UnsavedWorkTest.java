@@ -39,6 +39,32 @@ final class UnsavedWorkTest {
     countPairs(1, 200, () -> assertTrue(runUntil(UnsavedWorkTest::hasHub, SECOND / 4)));
   }
 
+  /** Giving the stage up wastes what it has done, so the first rows should tell. */
+  @Test
+  void aLargeKeyIsFoundToBeAHubLongBeforeItsLimit() {
+    countPairs(
+        1,
+        600,
+        () -> {
+          long begun = cluster.nanos();
+          assertTrue(runUntil(UnsavedWorkTest::hasHub, SECOND / 20));
+          assertTrue(secondsSince(begun) < 8, secondsSince(begun) + " s");
+        });
+  }
+
+  @Test
+  void aLargeKeyThatWillEndInTimeIsNoHub() {
+    cluster = cluster(3, 256);
+    countPairs(
+        1,
+        1_100,
+        () -> {
+          long begun = cluster.nanos();
+          assertFalse(runUntil(UnsavedWorkTest::hasHub, SECOND / 200));
+          assertTrue(secondsSince(begun) > 8, secondsSince(begun) + " s");
+        });
+  }
+
   @Test
   void aPauseMakesNoHub() {
     countPairs(
@@ -83,6 +109,19 @@ final class UnsavedWorkTest {
   @Test
   void aLostSliceCountsAsRedoing() {
     double seconds = secondsOfRedoingAfter(cluster::crash);
+    assertTrue(seconds >= 14, seconds + " s");
+  }
+
+  /** A worker that hands any partition over drops its slice, wherever that lies. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSliceThatAHandoverDropsCountsAsRedoing(int ofItsPartitions) {
+    double seconds =
+        secondsOfRedoingAfter(busiest ->
+            cluster.coordinators.handOver(
+                IntStream.range(0, PARTITIONS)
+                    .filter(each -> Names.node(each % 3).equals(busiest))
+                    .toArray()[ofItsPartitions]));
     assertTrue(seconds >= 14, seconds + " s");
   }
 
