@@ -258,6 +258,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a relation that had lost rows in a refresh took no appends](bugs/append-after-a-refresh-is-refused.md) | fixed |
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
+| [`lost_seconds` left out a stage that no worker remembered](bugs/lost-seconds-omits-a-restart.md) | fixed |
+| [a large key was found to be a hub only after 15 seconds](bugs/hub-found-late.md) | fixed |
 | [eight means of a wide table failed for want of heap](bugs/many-means-fill-the-heap.md) | fixed |
 | [a node that was recovered at a new address exited](bugs/recover-at-a-new-address.md) | fixed |
 | [a refresh needs what its program never read](bugs/refresh-needs-what-it-never-read.md) | fixed |

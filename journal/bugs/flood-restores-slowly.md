@@ -17,9 +17,13 @@ A second crash in one query was worse. It came in the seal, 180 seconds after th
 **Cause.** A new owner reads a partition's whole checkpoint, and then writes a whole one for its new backup. It does so even if every part of that partition has been sealed and saved.
 Interpreted code overstates this, since decoding is nearly free once it is compiled, and the flood's cache misses are not. At full speed that stage takes 22 seconds. We had too little disk for one of three minutes.
 
+**A profile at full speed.** A build that takes checkpoints from the start flooded 50 million rows of `deep-forest` on three nodes of one thread, in 10.6 seconds. With a crash after 8.5 it took 13.4, and reported 2.6. That is one run, on shared cores.
+Restoring had 5% of the survivors' samples, the rewind 2%, and writing checkpoints 15%, including those before the crash. No loop had over a quarter of any of these but the rewind, which we did not examine.
+So no small change would give real slack. To let firing go first would only move the copying, and leave partitions without a backup for longer.
+
 **What was tried.**
 
-- Stamps are now saved, restored and rewound a vector at a time. That gave the second column, and we had expected far more. The rest was not profiled.
+- Stamps are now saved, restored and rewound a vector at a time. That gave the second column, and we had expected far more.
 - A rewind no longer looks for centres where every key has a cell. In the second crash, that search had waited behind the copying.
 
 | not built | why |

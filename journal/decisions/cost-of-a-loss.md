@@ -79,8 +79,9 @@ They count towards no quota, so the reported peak leaves them out.
 
 That run left no profile, so this is reasoning from the code, and **it has not been run there again.** A slice's clock limited only its counting. There a slice is counted in 4 s and sent in perhaps 35, and a loss repeated all the sending.
 Now sending resumes from its stamps, and a slice holds at most 1 GiB, which bounds what its owner's death repeats.
+The drill `SENT_SLICES_ARE_KEPT` bounds the rows that are joined again, and `HOST_LOST_AMONG_SLICES` the time that is lost. Both have 8 nodes.
 
-`lost_seconds` counts all the time that a rewind undoes, while `CheckpointPolicy` counted only the work. A pass whose rules are cheap could therefore go unsaved for over a minute. The policy now holds both figures to 50 s.
+`lost_seconds` counts all the time that a rewind undoes, while `CheckpointPolicy` counted only the work. A pass whose rules are cheap could therefore go unsaved for over a minute. The policy now holds both figures to [30 s](../bugs/no-slack-in-the-minute.md), which `CheckpointPolicyTest` checks.
 
 ## What is left
 

@@ -55,6 +55,7 @@ Its 36 faults were kills, pauses, jumps of clocks, full, damaged and emptied dis
 
 Of 23 checkers, 22 found nothing: no answer was wrong or partial, and no data was lost. **`CrashesCostUnderAMinute` was broken five times,** all by two queries that make long symbols until they meet the limit on them.
 They reported 72.7 and 63.3 lost seconds, and the checker counted up to 237. The cluster was overloaded: lineage over the 5 million rows took 107 to 137 s.
+[The likely cause](../bugs/symbol-flood-after-a-fault.md) is fixed, and its entry names the tests.
 
 ## 200 machines
 
