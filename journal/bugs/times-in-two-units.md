@@ -13,4 +13,6 @@ Durations can mislead it either way, if their typical length changes as much. A 
 
 A tester found that durations still mixed, since only Arrow's schema in the footer has their unit. That is now read for plain columns, though not for durations in lists or structures.
 
+A tester of d16884d6 found that `accrete query` still mixed the units of two `--from` files, since it encoded each by itself. It now compares them as a load does.
+
 **Test.** `ParquetTypesTest.durationsMustHaveOneUnit` and `ParquetTypesTest.timesMustHaveOneUnit`, `test_times_of_separate_files_must_have_one_unit` and `test_times_must_fit_a_column_that_has_no_recorded_unit`.

@@ -112,6 +112,9 @@ def test_times_of_separate_files_must_have_one_unit(cluster, allowed):
 
     with pytest.raises(accrete.InputError, match="millis, and others in nanos"):
         load("times", "ms", "ns")
+    with pytest.raises(accrete.InputError, match="millis, and others in nanos"):
+        files = [f"--from=r={allowed / unit}.parquet" for unit in ("ms", "ns")]
+        cluster._command("query", "-e", ".decl r(t: number) .input r .output r", *files)
     load("times", "ms")
     load("times", "ms", append=True)
     cluster.backup("times", allowed / "backups/times")

@@ -13,6 +13,7 @@ import org.accrete.client.api.QuerySubmission;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -40,6 +41,8 @@ public final class QueryOptions {
   /** Reads the sources, which must be small, into the submission. */
   public QuerySubmission submission(
       ProgramFile program, List<String> facts, List<RowSource> sources, @Nullable Save save) {
+    // This refuses a relation whose sources differ in their units of time.
+    RelationSchema.distinct(sources.stream().map(RowSource::schema));
     List<QuerySubmission.Block> blocks = new ArrayList<>();
     AtomicLong bytes = new AtomicLong();
     for (RowSource source : sources) {
