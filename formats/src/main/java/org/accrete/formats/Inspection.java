@@ -123,11 +123,7 @@ public final class Inspection {
     }
     String stem = String.valueOf(given.getFileName()).replaceFirst("(?s)\\..*", "");
     String relation = identifier(table.name().isEmpty() ? stem : table.name(), relations, isName);
-    Set<String> taken = new HashSet<>();
-    List<String> names =
-        table.columns().stream()
-            .map(column -> identifier(column.name(), taken, _ -> true))
-            .toList();
+    List<String> names = names(table.columns());
     List<String> sources = table.columns().stream().map(FileTable.Column::source).toList();
     Map<String, String> options = new LinkedHashMap<>(Map.of("filename", given.toString()));
     options.putAll(table.options());
@@ -154,6 +150,24 @@ public final class Inspection {
     return "%s.decl %s(%s)\n.input %s(%s)\n"
         .formatted(
             remarks, relation, String.join(", ", columns), relation, String.join(", ", parameters));
+  }
+
+  /** A name that a program can spell stays its own column's. */
+  private static List<String> names(List<FileTable.Column> columns) {
+    Set<String> reserved =
+        columns.stream()
+            .filter(column -> column.name().equals(storedName(column)))
+            .map(FileTable.Column::name)
+            .filter(name -> name.equals(identifier(name, new HashSet<>(), _ -> true)))
+            .collect(Collectors.toCollection(HashSet::new));
+    Set<String> taken = new HashSet<>(reserved);
+    List<String> names = new ArrayList<>();
+    for (FileTable.Column column : columns) {
+      String name = column.name();
+      boolean isOwn = name.equals(storedName(column)) && reserved.remove(name);
+      names.add(isOwn ? name : identifier(name, taken, _ -> true));
+    }
+    return names;
   }
 
   /** A name that is like the file's, and unlike those taken. */

@@ -134,6 +134,13 @@ class InspectionTest {
   }
 
   @Test
+  void aNameThatAProgramCanSpellStaysItsOwnColumns(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("r.csv"), "a b,a_b,a_b_2\n1,2,3\n");
+    String program = Inspection.of(file, _ -> true);
+    assertTrue(program.contains("(a_b_3: number, a_b: number, a_b_2: number)"), program);
+  }
+
+  @Test
   void noRowIsTakenForAComment(@TempDir Path folder) throws IOException {
     declared(folder, "# by hand\ncolour,n\n#f00,1\nred,2\n").fails("a comment or a row");
     assertEquals(List.of("#f00|1", "red|2"), declared(folder, "#f00\t1\nred\t2\n").rows());
