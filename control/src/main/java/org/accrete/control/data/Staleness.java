@@ -56,7 +56,7 @@ final class Staleness {
   Staleness(Catalogue state) {
     this.state = state;
     for (Recipe recipe : state.recipes()) {
-      NavigableMap<String, String> found = new TreeMap<>(recipe.pastChanges());
+      NavigableMap<String, String> found = lastingChanges(recipe);
       for (Recipe.Input input : recipe.inputs()) {
         Optional<String> change = changeOf(input);
         if (change.isEmpty()) {
@@ -99,21 +99,33 @@ final class Staleness {
   List<Recipe> beforeDrop(String dataset, Optional<String> relation) {
     List<Recipe> remembering = new ArrayList<>();
     for (Recipe recipe : state.recipes()) {
-      Map<String, String> known =
-          new TreeMap<>(changes.getOrDefault(recipe.version(), Collections.emptyNavigableMap()));
-      known.remove(NOWHERE);
       boolean readsIt =
           recipe.inputs().stream()
               .anyMatch(input ->
                   input.dataset().equals(dataset)
                       && relation.map(input.relation()::equals).orElse(true));
-      if (readsIt
-          && isRenewable(recipe)
-          && !recipe.remembering(known).pastChanges().equals(recipe.pastChanges())) {
+      // The evidence on a superseded input may lie in any relation.
+      Map<String, String> known =
+          readsIt
+              ? new TreeMap<>(
+                  changes.getOrDefault(recipe.version(), Collections.emptyNavigableMap()))
+              : lastingChanges(recipe);
+      known.remove(NOWHERE);
+      if (!recipe.remembering(known).pastChanges().equals(recipe.pastChanges())
+          && isRenewable(recipe)) {
         remembering.add(recipe.remembering(known));
       }
     }
     return remembering;
+  }
+
+  /** Those that the recipe remembers, and those of its superseded inputs. */
+  private NavigableMap<String, String> lastingChanges(Recipe recipe) {
+    NavigableMap<String, String> found = new TreeMap<>(recipe.pastChanges());
+    for (Recipe.Input input : new SupersededInputs(state, this, recipe).changed()) {
+      found.putIfAbsent(input.dataset(), changeOf(input).orElseThrow());
+    }
+    return found;
   }
 
   /** Those that would end otherwise now. A save is not made stale by its own outputs. */

@@ -181,6 +181,33 @@ class StaleRelationsTest extends SavingScenario {
   }
 
   @Test
+  void itStillFollowsAnInputThatItMadeStale() {
+    save("sky", REACH);
+    save("sky", copy("sky.reach", "step"));
+    save("sky", copy("sky.step", "reach"));
+    save("sky", REACH.replace("reach", "step"));
+    assertEquals(List.of("sky.reach: step in data set sky has been replaced"), stale());
+
+    drop("sky", Optional.of("step"));
+    assertTrue(refusalOfReading("sky.reach").contains("step in data set sky has been replaced"));
+  }
+
+  @Test
+  void butNotOnceThatIsMadeFromItsOwnRows() {
+    save("sky", REACH);
+    for (int round = 0; round < 2; round++) {
+      save("sky", copy("sky.reach", "between"));
+      save("sky", copy("sky.between", "step"));
+      assertEquals(List.of(), stale());
+      save("sky", copy("sky.step", "reach"));
+    }
+    save("sky", copy("sky.reach", "between"));
+    save("sky", copy("sky.between", "step"));
+    drop("sky", Optional.of("between"));
+    assertEquals(List.of(), notesOnReading("sky.reach"));
+  }
+
+  @Test
   void aVersionTellsGainedRowsFromAReplacement() {
     save("sky", REACH);
     Recipe.Input read = cluster.state().recipes().getFirst().inputs().getFirst();
