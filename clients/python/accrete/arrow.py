@@ -61,6 +61,8 @@ def read(data: object) -> tuple[list[str] | None, list[np.ndarray]]:
 
 def _values(column: Any) -> np.ndarray:
     """pyarrow would turn integers with a null into floats."""
+    if not len(column) and str(column.type) in ("string", "large_string", "string_view"):
+        return np.empty(0, str)
     if _pyarrow().types.is_dictionary(column.type):
         return np.array(column.to_pylist(), object)
     present = column.drop_null().to_numpy()

@@ -18,7 +18,7 @@ from .loading import Loader
 from .progress import Bar
 from .query import Query
 from .rows import PAGE_ROWS
-from .tables import Table
+from .tables import to_store
 
 #: Every snapshot that is loaded gives `scale` one row.
 _LOADED_SNAPSHOTS = """
@@ -167,12 +167,15 @@ class Cluster:
         Columns take the types that the program `schema` declares, or else their own. With
         `replace`, they take the place of the relations of the same names.
         """
+        existing = self._find(dataset) if append or replace else None
         if schema:
             tables = typed(self._connection, self._program(schema), relations)
         else:
-            tables = [Table(name, data) for name, data in relations.items()]
+            stored = existing["relations"] if existing and append else []
+            columns = {each["name"]: each["columns"] for each in stored}
+            tables = [to_store(name, data, columns.get(name)) for name, data in relations.items()]
         with Bar(progress) as bar:
-            return self._loader(dataset, append, replace, bar).upload(tables)
+            return self._loader_into(existing, dataset, append, replace, bar).upload(tables)
 
     def load_files(
         self, dataset, schema, files=None, *, folder=None, append=False, replace=False, **reading

@@ -58,6 +58,24 @@ class Table:
         return blocks.encode(self._types, [column[rows] for column in self._columns])
 
 
+def to_store(name: str, data: Any, stored: "list[dict] | None") -> Table:
+    """Rows that no program declares, for a relation that may have `stored` columns already."""
+    table = Table(name, _as_frame(data))
+    own = table.schema["columns"]
+    if table.rows or stored is None or len(stored) != len(own):
+        return table
+    # With no values, their own types are only a guess.
+    return Table(name, [], [{**mine, "type": its["type"]} for mine, its in zip(own, stored)])
+
+
+def _as_frame(data: Any) -> Any:
+    """A series with a named index, as `groupby` gives, says nothing without that index."""
+    if not (hasattr(data, "to_frame") and hasattr(data, "iloc")) or not any(data.index.names):
+        return data
+    is_named = data.name is not None and data.name not in data.index.names
+    return data.to_frame(data.name if is_named else f"c{data.index.nlevels}")
+
+
 def _with_index(data: Any) -> Any:
     """A frame's named index holds its first columns."""
     if not (hasattr(data, "columns") and hasattr(data, "reset_index")):
@@ -121,7 +139,9 @@ def _apply_masks(names: Sequence[str], arrays: list[np.ndarray]) -> list[np.ndar
 def _array(values):
     """Python's values stay objects, since numpy would turn [1, 2**63] into floats."""
     if hasattr(values, "dtype"):
-        return np.asanyarray(values)
+        array = np.asanyarray(values)
+        is_text = str(values.dtype).lower().startswith(("str", "large_str"))
+        return array.astype(str) if is_text and not array.size else array
     if arrow.is_exported(values):
         names, columns = arrow.read(values)
         return np.empty((0, 0)) if names else columns[0]

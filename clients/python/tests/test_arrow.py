@@ -98,6 +98,12 @@ def test_a_true_relation_with_no_columns_has_a_row(cluster):
     assert [pyarrow.table(answer.rows(name)).num_rows for name in ("yes", "no")] == [1, 0]
 
 
+def test_a_column_of_no_strings_holds_symbols(cluster):
+    frame = polars.DataFrame({"kind": ["central"]})
+    for rows in (0, 1):
+        cluster.load("no_strings", {"r": frame[:rows]}, append=True)
+
+
 def test_times_of_separate_files_must_have_one_unit(cluster, allowed):
     from pyarrow import parquet
 

@@ -369,6 +369,25 @@ def test_letters_and_keys_are_not_taken_for_a_column(cluster, column):
         cluster.load("keys", {"r": {"x": column}})
 
 
+def test_a_series_is_stored_with_its_named_index(cluster):
+    pandas = pytest.importorskip("pandas")
+    halos = pandas.DataFrame({"halo": [7, 8, 9, 9], "mass": [2, 2, 1, 0]}).groupby("halo")
+    cluster.load("series", {"total": halos["mass"].sum(), "sizes": halos.size()})
+    rows = cluster.query("?- total(halo: h, mass: m), sizes(h, n).", "series")["answer"]
+    assert set(rows.tolist()) == {(7, 2, 1), (8, 2, 1), (9, 1, 2)}
+    rows = cluster.query("?- given(m).", facts={"given": halos["mass"].sum()})["answer"]
+    assert set(rows.tolist()) == {(1,), (2,)}
+
+
+@pytest.mark.parametrize("dtype", ["string", object])
+def test_a_frame_with_no_rows_can_be_appended(cluster, tmp_path, dtype):
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame({"id": [1], "kind": pandas.Series(["central"], dtype=dtype)})
+    for rows in (0, 1, 0) if dtype == "string" else (1, 0):
+        cluster.load(tmp_path.name, {"r": frame[:rows]}, append=True)
+    assert cluster.query("?- r(i, k).", tmp_path.name)["answer"].tolist() == [(1, "central")]
+
+
 def test_a_named_index_is_a_column(cluster):
     pandas = pytest.importorskip("pandas")
     frame = pandas.DataFrame({"halo": [1, 2, 3], "host": [7, 7, 8]}).set_index("halo")
