@@ -9,8 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,33 @@ final class CyclicDefinitionsTest {
     assertTrue(failing > SEEDS / 5 && failing < SEEDS * 9 / 10, failing + " fail");
   }
 
+  /** These goals make more cases than a check may have, so it is a chain. One key may fail. */
+  @Test
+  void inALongRule() {
+    List<String> keys =
+        IntStream.range(0, 33)
+            .mapToObj(at ->
+                "x / y > -1, e(x + %d - %<d, _), min w%<d : { e(x, w%<d) } >= 0".formatted(at))
+            .collect(Collectors.toCollection(ArrayList::new));
+    keys.set(9, "e(y / y, _)");
+    long failing =
+        IntStream.range(0, 6)
+            .parallel()
+            .filter(seed -> {
+              Example example = example(Lists.concat(conditions(new Random(seed)), keys), seed % 3);
+              InterpretedQuery query = query();
+              boolean fails = fails(example, query);
+              assertTrue(
+                  query.stages.stream()
+                      .flatMap(stage -> stage.stores().stream())
+                      .anyMatch(store -> store.name().contains("bindings of")),
+                  "no chain in " + example.text());
+              return fails;
+            })
+            .count();
+    assertTrue(failing > 0 && failing < 6, failing + " fail");
+  }
+
   /** Only 0 makes `a` fail, and the other value of `r` gives an `a` that is left out too. */
   @Test
   void aValueThatComesFromARangeIsThatOfTheSameRow() {
@@ -63,6 +92,21 @@ final class CyclicDefinitionsTest {
   }
 
   private static boolean fails(List<String> conditions, int skipped) {
+    return fails(example(conditions, skipped), query());
+  }
+
+  private static boolean fails(Example example, InterpretedQuery query) {
+    assertDoesNotThrow(
+        () -> PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query),
+        example.text());
+    return example.expected() instanceof Outcome.EvaluationFails;
+  }
+
+  private static InterpretedQuery query() {
+    return new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+  }
+
+  private static Example example(List<String> conditions, int skipped) {
     String text =
         """
         .decl e(x: number, y: number) .decl one, skip, o(x: number) .output o
@@ -70,12 +114,7 @@ final class CyclicDefinitionsTest {
         o(x) :- e(x, y), %s, count : { skip(x) } = 0.
         """
             .formatted(skipped, String.join(", ", conditions));
-    Example example = Example.of(text, Map.of());
-    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
-    assertDoesNotThrow(
-        () -> PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query),
-        text);
-    return example.expected() instanceof Outcome.EvaluationFails;
+    return Example.of(text, Map.of());
   }
 
   private static List<String> conditions(Random random) {
