@@ -10,4 +10,4 @@
 We found no input that has such bounds, but they now admit every value. Neither change costs anything.
 
 **Test.** `NearMissesTest.aConditionalWithAValueThatIsNeverInRange`. `ExpressionBoundsTest` compares the bounds of 20,000 random expressions, at the edges of their domains, with the reference evaluator, and fails without the fix.
-So does `PassConditionsTest`, in 1 of its 1,800 seeds, with `ClauseBounds` as it was at 7143d708. Its first form missed the bug in 4,000 mutants, since it shared its seeds evenly and few programs test a derived column. The short programs now get most of the seeds.
+So does `PassConditionsTest`, in 31 of its 1,800 seeds, with `ClauseBounds` as it was at 7143d708. Its first form missed the bug in 4,000 mutants, since it shared its seeds evenly and few programs test a derived column. The short programs then got most of the seeds, and one failed. A tenth of the mutants now give a column such a conditional and test it.

@@ -10,4 +10,4 @@ The pass also took users' merged relations for aggregates, and their negations m
 
 **Fix.** The negation must name the group's columns and no others. `correlate-counts` had the same gap and has the same condition now, although we found no program that reaches it. The fix costs nothing.
 
-**Test.** `NearMissesTest.aNegationThatNamesAMergedValue`. `PassConditionsTest` also finds it without the fix, by mutating a program that the pass rewrites rightly: with this pass as it was at 7143d708, 2 of its 1,800 seeds fail.
+**Test.** `NearMissesTest.aNegationThatNamesAMergedValue`. `PassConditionsTest` also finds it without the fix, by mutating a program that the pass rewrites rightly: with this pass as it was at 7143d708, 28 of its 1,800 seeds fail. Only 2 did before the mutants came to name a value in a negation on purpose.

@@ -2,8 +2,12 @@ package org.accrete.verification.reference;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.verification.programs.SeededRandom;
 
 /**
@@ -18,19 +22,27 @@ final class ConditionBreaker {
   private static final Pattern LAST_COLUMN = Pattern.compile("(min |max |count )?\\w+: \\w+\\)");
   private static final Pattern FUNCTION = Pattern.compile("\\b(count|(min|max|sum|mean) [a-z]) : ");
 
-  /** Whatever the data, none of these chooses a value that fails. */
-  private static final List<String> CONDITIONALS =
+  private static final Pattern LAST_OPEN_ATOM = Pattern.compile("(:- .*), !?(\\w+\\([^()]*)_\\)");
+
+  /** For some type, each has a value that the bounds of the data show to fail in every row. */
+  private static final List<String> NEVER_IN_RANGE =
       List.of(
-          "if(V < W, V, W)",
-          "if(V = W, N, V)",
-          "if(V != N, 60 / (V - N), V)",
-          "if(V > 99, V - 100, V)",
           "if(V < 99, V, (V + 2) * 9223372036854775807)",
           "if(V > 99, to_number(1e30), V)",
-          "if(V > 99, sqrt(V - 100), V)",
-          "if(V < W, min _o : { edge(V, _o) }, V)",
-          "if(V = N, V, sum 60 / (V - N) : { seed(W, _o) })",
-          "if(V > N, range(V - 2, V), V)");
+          "if(V > 99, V - 100, V)",
+          "if(V > 99, sqrt(V - 100), V)");
+
+  /** Whatever the data, none of these chooses a value that fails. */
+  private static final List<String> CONDITIONALS =
+      Lists.concat(
+          NEVER_IN_RANGE,
+          List.of(
+              "if(V < W, V, W)",
+              "if(V = W, N, V)",
+              "if(V != N, 60 / (V - N), V)",
+              "if(V < W, min _o : { edge(V, _o) }, V)",
+              "if(V = N, V, sum 60 / (V - N) : { seed(W, _o) })",
+              "if(V > N, range(V - 2, V), V)"));
 
   private final SeededRandom random;
   private final Mutator mutator;
@@ -48,7 +60,42 @@ final class ConditionBreaker {
       String line = lines.get(at);
       lines.set(at, line.startsWith(".decl") ? withAnotherMark(line) : rule(line, program));
     }
+    if (random.chance(0.15)) {
+      lines.replaceAll(this::namingAValue);
+    } else if (random.chance(0.1)) {
+      testAConditional(lines);
+    }
     return String.join("\n", lines);
+  }
+
+  /** An atom that asks whether a group exists comes to deny one of its values. */
+  private String namingAValue(String line) {
+    return LAST_OPEN_ATOM.matcher(line).replaceFirst("$1, !$2" + random.between(1, 3) + ")");
+  }
+
+  /** Gives one column a conditional in all of its rules, and adds a question that tests it. */
+  private void testAConditional(List<String> lines) {
+    String declaration = random.pick(lines.stream().filter(each -> each.startsWith(".")).toList());
+    String name = declaration.substring(".decl ".length(), declaration.indexOf('('));
+    int arity = declaration.split(",", -1).length;
+    int column = random.below(arity);
+    String conditional = random.pick(NEVER_IN_RANGE);
+    UnaryOperator<List<String>> wrap =
+        terms ->
+            IntStream.range(0, arity)
+                .mapToObj(at ->
+                    (at == column ? conditional : "V")
+                        .replace("V", "(%s)".formatted(terms.get(at))))
+                .toList();
+    Pattern head = Pattern.compile("\\b" + name + "\\([^()]*\\)(?=.* :- )");
+    lines.replaceAll(
+        line -> head.matcher(line).replaceAll(atom -> Mutator.withArguments(atom.group(), wrap)));
+    lines.add(
+        IntStream.range(0, arity)
+            .mapToObj(at -> at == column ? "v" : "_")
+            .collect(
+                Collectors.joining(
+                    ", ", "?- " + name + "(", "), v > " + random.oneOf(2, 25) + ".")));
   }
 
   private String withAnotherMark(String declaration) {
