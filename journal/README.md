@@ -178,6 +178,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
 | [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |
 | [a relation with the columns `a b` and `a_b` could not be read](bugs/columns-spelled-alike.md) | fixed |
+| [a frame with no rows could not be appended](bugs/empty-frame-has-wrong-types.md) | fixed |
 | [a comment swallowed a program whose lines end with CR](bugs/comment-swallows-a-program.md) | fixed |
 | [an edited copy of a library file was ignored](bugs/copied-part-ignored.md) | fixed |
 | [one node's corrupt file system failed every load](bugs/corrupt-file-system-goes-unnamed.md) | fixed |
@@ -226,6 +227,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a disk that failed in one operation went unnoticed](bugs/one-disk-operation-fails.md) | fixed |
 | [a node that kept pausing was let in again and again](bugs/pausing-node-is-readmitted.md) | fixed |
 | [Python dropped a frame's named index](bugs/python-drops-a-named-index.md) | fixed |
+| [a save forgot an input that it had made stale](bugs/save-forgets-an-input.md) | fixed |
 | [the answer of a refresh ignored its order](bugs/refresh-answer-unsorted.md) | fixed |
 | [a refresh took a dropped `scale` for empty](bugs/refresh-without-scale.md) | fixed |
 | [in another language, a node did not know a refused connection](bugs/refusal-in-another-language.md) | fixed |
