@@ -11,7 +11,4 @@ The error names no file either. Catching it would trade a crash, which every pro
 
 **What was fixed.** The log now points at the disk, and says to start the node again. A restart checks every file, and fetches the bad ones.
 
-**A relative, not reproduced.** A tester of `abf34d95` saw a node stay up and unnamed although every read of a part failed. By reading, a node exits only if the same call fails on a new file too, which a fault that spares other files passes.
-Requests succeeded from the other copies, so that was left as it is.
-
 **Test.** `FatalExitTest` has the message. The exit has no test.

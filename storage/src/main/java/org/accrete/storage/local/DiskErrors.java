@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 record DiskErrors(Path root, Consumer<IOException> onLoss) {
   /** The file on which a call that has failed is tried again. */
-  static final String PROBE = "probe";
+  private static final String PROBE = "probe";
 
   private static final List<String> BROKEN =
       Libc.DEVICE_ERRORS.stream().map(Libc::describe).toList();
@@ -26,26 +26,31 @@ record DiskErrors(Path root, Consumer<IOException> onLoss) {
     T run() throws IOException;
   }
 
+  interface Probe {
+    Object run(String file) throws IOException;
+  }
+
   /**
    * For a call whose I/O error may be one bad sector, which is mended. The disk is broken only if
-   * the same call fails on a new file too.
+   * the same call fails on a new file in the same folder too.
    */
-  <T> T checked(Call<T> call, Call<?> onProbe) throws IOException {
+  <T> T checked(String name, Call<T> call, Probe onProbe) throws IOException {
     try {
       return call.run();
     } catch (IOException failure) {
-      if (isOfDevice(failure) && failsToo(onProbe)) {
+      if (isOfDevice(failure)
+          && failsToo(Path.of(name).resolveSibling(PROBE).toString(), onProbe)) {
         onLoss.accept(failure);
       }
       throw failure;
     }
   }
 
-  private synchronized boolean failsToo(Call<?> onProbe) {
-    Path probe = root.resolve(PROBE);
+  private synchronized boolean failsToo(String name, Probe onProbe) {
+    Path probe = root.resolve(name);
     try {
       Files.write(probe, new byte[1]);
-      var _ = onProbe.run();
+      var _ = onProbe.run(name);
       Files.deleteIfExists(probe);
       return false;
     } catch (IOException failure) {

@@ -47,8 +47,6 @@ public final class FileDisk implements Disk {
   /** A file takes a whole number of these on most file systems. */
   private static final int BLOCK_BYTES = 4096;
 
-  private static final String PROBE = DiskErrors.PROBE;
-
   private final Path root;
   private final DiskErrors errors;
   private final FileStore volume;
@@ -140,7 +138,8 @@ public final class FileDisk implements Disk {
 
   @Override
   public void read(String name, long position, MemorySegment into) throws IOException {
-    errors.checked(() -> readCached(name, position, into), () -> readCached(PROBE, 0, oneByte()));
+    errors.checked(
+        name, () -> readCached(name, position, into), probe -> readCached(probe, 0, oneByte()));
   }
 
   private MemorySegment readCached(String name, long position, MemorySegment into)
@@ -162,8 +161,9 @@ public final class FileDisk implements Disk {
   @Override
   public void readUncached(String name, long position, MemorySegment into) throws IOException {
     if (!errors.checked(
+        name,
         () -> directReads.read(path(name), position, into),
-        () -> directReads.read(path(PROBE), 0, oneByte()))) {
+        probe -> directReads.read(path(probe), 0, oneByte()))) {
       read(name, position, into);
     }
   }
@@ -184,7 +184,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public MemorySegment map(String name) throws IOException {
-    return errors.checked(() -> mapFile(name), () -> mapFile(PROBE));
+    return errors.checked(name, () -> mapFile(name), probe -> mapFile(probe));
   }
 
   private MemorySegment mapFile(String name) throws IOException {
@@ -200,7 +200,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long size(String name) throws IOException {
-    return errors.checked(() -> Files.size(path(name)), () -> Files.size(path(PROBE)));
+    return errors.checked(name, () -> Files.size(path(name)), probe -> Files.size(path(probe)));
   }
 
   @Override
@@ -239,8 +239,9 @@ public final class FileDisk implements Disk {
     // Unlike the time of modification, the time of change cannot be set back.
     Map<String, Object> file =
         errors.checked(
+            name,
             () -> Files.readAttributes(path(name), "unix:ctime,size"),
-            () -> Files.size(path(PROBE)));
+            probe -> Files.size(path(probe)));
     return ((FileTime) requireNonNull(file.get("ctime"))).to(TimeUnit.NANOSECONDS)
         + (long) requireNonNull(file.get("size"));
   }
@@ -248,7 +249,7 @@ public final class FileDisk implements Disk {
   @Override
   public void delete(String name) throws IOException {
     if (errors.checked(
-        () -> Files.deleteIfExists(path(name)), () -> Files.deleteIfExists(path(PROBE)))) {
+        name, () -> Files.deleteIfExists(path(name)), probe -> Files.deleteIfExists(path(probe)))) {
       unmapper.deleted(name);
     }
     forget(name);

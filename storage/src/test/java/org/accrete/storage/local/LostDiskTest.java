@@ -59,6 +59,22 @@ class LostDiskTest {
     assertEquals(List.of(failure), losses);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"parts/", FILE})
+  void soIsOneThatCanReadNoFileOfAFolderButNotOneWithABadFile(String unreadable) {
+    List<IOException> losses = new ArrayList<>();
+    DiskErrors.Probe read =
+        name -> {
+          if (name.startsWith(unreadable)) {
+            throw new IOException(Libc.describe(5));
+          }
+          return name;
+        };
+    DiskErrors errors = new DiskErrors(folder, losses::add);
+    assertThrows(IOException.class, () -> errors.checked(FILE, () -> read.run(FILE), read));
+    assertEquals(unreadable.equals(FILE) ? 0 : 1, losses.size());
+  }
+
   @Test
   void aFullOneIsNot() throws Exception {
     Files.createSymbolicLink(folder.resolve(FILE), Path.of("/dev/full"));
