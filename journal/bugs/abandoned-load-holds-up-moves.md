@@ -11,6 +11,9 @@ The client's next `close` or `commit` begins the sorting again. In the tester's 
 
 **Weighed and not built.** Giving such a load up after a minute would break the promise to keep an idle one for 15. Handing over without checkpoints would cost a client that is still there all of its sorting.
 
+**What remains.** A load whose client cannot repeat its blocks keeps two copies of each. If both are gone and so is the client, as after a `recover` from a log that ends during that load, its stage still waits until the load expires.
+Such a load with no query is taken to need none, so ending the query could commit it without the rows that a replacement keeps. That needs a stored mark, and was not built.
+
 **Cost.** A client that is silent for a minute while a block is lost has its rows sorted from the start.
 
-**Test.** `LoadingTest.aLoadThatHasLostABlockAndItsClientRunsNoStageUntilTheClientReturns` and `StagedPartsTest.oneThatIsLostLeavesNothingToRepair`, which both failed without the fix.
+**Test.** `LoadingTest.aLoadThatHasLostABlockAndItsClientRunsNoStageUntilTheClientReturns` and `StagedPartsTest.oneThatIsLostLeavesNothingToRepair`, which both failed without the fix. `LoadingTest.norDoesOneWhoseBlocksCannotBeMadeAgain` is expected to fail.

@@ -33,6 +33,7 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class LoadingTest {
@@ -93,6 +94,21 @@ class LoadingTest {
     cluster.pass(2_000);
     assertEquals(10, commit(load, 1).relations().getFirst().rows());
     assertFalse(cluster.segmentsOf("sky").contains(load));
+  }
+
+  @Test
+  void norDoesOneWhoseBlocksCannotBeMadeAgain() {
+    cluster.clusters = false;
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 10);
+    var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
+    cluster.pass(2_000);
+    cluster.unavailable.add(load);
+    cluster.pass(120_000);
+    ExpectedFailure.of(
+        "bugs/abandoned-load-holds-up-moves.md",
+        "a stage waits",
+        () -> assertEquals(List.of(), stages(), "a stage waits"));
   }
 
   private List<Long> stages() {
