@@ -262,6 +262,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
 | [`lost_seconds` left out a stage that no worker remembered](bugs/lost-seconds-omits-a-restart.md) | fixed |
+| [a crash late in a long seal repeated the whole pass](bugs/long-seal-without-a-checkpoint.md) | fixed |
 | [a large key was found to be a hub only after 15 seconds](bugs/hub-found-late.md) | fixed |
 | [eight means of a wide table failed for want of heap](bugs/many-means-fill-the-heap.md) | fixed |
 | [a node that was recovered at a new address exited](bugs/recover-at-a-new-address.md) | fixed |

@@ -301,8 +301,7 @@ public final class OwnedPartition implements AutoCloseable {
       if (!savesFixpoint) {
         preferSealToCheckpoints();
       }
-    } else if (sealProgress.isLong()
-        && (checkpointSender.isUnprotected() || replicas.movesSoon())) {
+    } else if (sealProgress.isLong()) {
       // Sealing was not the quicker way after all, and a new owner would repeat the whole stage.
       checkpointSender.allowFullCheckpoints();
     }

@@ -38,6 +38,14 @@ final class LongSealTest {
       .decl sorted(a: number, b: number) .output sorted(order="a desc")
       sorted(x * 7919 % 1000003, x) :- x = range(0, 60000).
       """;
+  private static final String INDEXED =
+      """
+      .pragma "disable-passes" "inline-relations"
+      .decl row(a: number, b: number)
+      row(x * 7919 % 1000003, x) :- x = range(0, 100000).
+      .decl back(x: number) .output back
+      back(7919). back(a) :- back(b), row(a, b).
+      """;
   private static final String COMPONENTS =
       """
       .decl edge(x: number, y: number)
@@ -222,6 +230,36 @@ final class LongSealTest {
     assertTrue(wasTroubled);
   }
 
+  @Test
+  void aCrashLateInALongSealDoesNotRepeatAShortPass() {
+    crashLateAfterAShortPass(INDEXED, "row", "parts " + Names.partition(0));
+  }
+
+  @Test
+  void norDoesItRepeatThatOfAnOrdering() {
+    crashLateAfterAShortPass(ORDERED, "order of sorted", "parts");
+  }
+
+  /** The pass is too short for checkpoints, and the seal far too long to go without. */
+  private void crashLateAfterAShortPass(String text, String stage, String held) {
+    cluster = UnsavedWorkTest.cluster(3, 64);
+    run(
+        text,
+        () -> {
+          if (cluster.coordinators.plan().title().equals(stage)) {
+            wasTroubled = true;
+            cluster.inTransit.hold(held);
+            runFor(60);
+            cluster.crash(Names.node(1));
+            runFor(1);
+            var rewound = (FakeCoordinators.Rewound) cluster.coordinators.events.getFirst();
+            assertEquals(Generation.EVERYTHING, rewound.rewind().point());
+            cluster.inTransit.release(held);
+          }
+        });
+    assertTrue(wasTroubled);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPartitionIsHandedOverInASealOnlyWithTheFilesThatItHasFinished(boolean areCopied) {
@@ -251,13 +289,7 @@ final class LongSealTest {
   void backupsMergeTheirOwnPartsOnlyUntilAFault(boolean crashes) {
     cluster = UnsavedWorkTest.cluster(3, 64);
     run(
-        """
-        .pragma "disable-passes" "inline-relations"
-        .decl row(a: number, b: number)
-        row(x * 7919 % 1000003, x) :- x = range(0, 100000).
-        .decl back(x: number) .output back
-        back(7919). back(a) :- back(b), row(a, b).
-        """,
+        INDEXED,
         () -> {
           if (!wasTroubled) {
             wasTroubled = true;
