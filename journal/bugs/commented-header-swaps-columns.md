@@ -13,4 +13,8 @@ only declared names and their short forms (`DoubtfulTextTest.aRemarkMayMentionTh
 
 A second plain header among symbols was refused only in the first one's order. It is now refused in any, unless it is quoted.
 
-**Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`.
+A tester of d16884d6 saw that `# 1:mass 2:id` went unchecked. Such numbers are now passed over. `# mass per halo` is still refused above three such columns in another order.
+We tried taking "per" for a sign of a sentence, but it also names a period, so swapped columns then loaded in silence (`aShortWordMayBeAColumn`).
+A CSV's header was also refused below a comment with nearly the same names. A line with no number cannot be a row if a number is wanted, so it is now the header.
+
+**Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`, and the two from `namesCannotBeARowOfNumbers` on.

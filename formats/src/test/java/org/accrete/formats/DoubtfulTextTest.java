@@ -127,6 +127,17 @@ class DoubtfulTextTest {
   }
 
   @Test
+  void namesCannotBeARowOfNumbers() throws IOException {
+    assertRows("1|2", text("# id,mass,vmax\nid,mass,vmax_kms\n1,2,3\n", "id mass", CSV));
+  }
+
+  @Test
+  void numberedNamesInAnotherOrderAreRefused() throws IOException {
+    text("# 1:mass 2:id\n1\t2\n", "id mass").fails("another order");
+    assertRows("1|2", text("# 1:id 2:mass\n1\t2\n", "id mass"));
+  }
+
+  @Test
   void aStatedMarkHasTheLineAfterTheCommentsSkipped() throws IOException {
     assertRows(
         "1|2|5",

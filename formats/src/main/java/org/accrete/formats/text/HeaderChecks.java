@@ -28,6 +28,9 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
   /** What introduces the names in a comment, as in {@code # Columns: id mass}. */
   private static final Pattern LABEL = Pattern.compile("^\\W*\\w+:\\s");
 
+  /** A column's number before its name, as in {@code # 1:id 2:mass}. */
+  private static final Pattern NUMBERING = Pattern.compile("(?<=[#\\s])\\d+:(?=\\p{L})");
+
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
     return NUMBER.matcher(field).matches()
@@ -77,7 +80,8 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
    * A comment with a name for each column may be a header, as numpy writes one. The less its
    * delimiter sets it apart from a sentence, the more it must resemble the declaration.
    */
-  void checkComment(String comment) {
+  void checkComment(String line) {
+    String comment = NUMBERING.matcher(line).replaceAll("");
     CommentedHeader header = CommentedHeader.of(comment, dialect);
     boolean isList = header.isDelimited() && !dialect.delimiter().matches(" *");
     List<String> words =

@@ -173,12 +173,21 @@ final class HeaderSearch {
           ? checks.mayBeRow(line, false)
           : !commentWidths.isEmpty() && checks.holdsValues(line);
     }
+    if (wantsANumber() && line.stream().noneMatch(HeaderChecks::mayBeNumeric)) {
+      return false;
+    }
     boolean hasValue =
         line.stream().anyMatch(field -> !field.isEmpty() && HeaderChecks.isValue(field));
     return (hasValue ? commented.keySet().stream() : listsOfNames(line))
             .anyMatch(each ->
                 each.names().size() == line.size() && !plain(each.names()).equals(plain(line)))
         && hasWantedNames(line);
+  }
+
+  /** Whether the wanted names outnumber the columns of symbols. */
+  private boolean wantsANumber() {
+    List<Type> types = checks.directive().schema().types();
+    return Collections.frequency(types, Type.SYMBOL) < wanted.size();
   }
 
   private TextHeader take(List<String> names, boolean isFirstLine) {
