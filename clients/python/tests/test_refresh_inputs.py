@@ -120,6 +120,19 @@ def test_a_save_does_not_await_its_own_output(cluster: accrete.Cluster, box: str
     assert stored(cluster, box, "p") == [(x,) for x in range(-1, 21)]
 
 
+@pytest.mark.parametrize("program", [COPY, DECLARED])
+def test_a_refresh_drops_no_rows_that_a_fresh_run_would_read(
+    cluster: accrete.Cluster, box: str, program: str
+) -> None:
+    cluster.query(program + " .input p p(-1).", box, save_as=box)
+    if program == COPY:
+        cluster.load(box, {"e": {"x": [20]}}, replace=True)
+    else:
+        grow(cluster, box, banned=3)
+
+    assert_skips(cluster, box, "p", "its program now reads its own output p")
+
+
 @pytest.mark.parametrize("program", [DECLARED, WITH_A_FACT])
 def test_a_dropped_input_is_not_taken_for_empty(
     cluster: accrete.Cluster, box: str, program: str
