@@ -119,7 +119,8 @@ public final class PartRowReader {
   private Optional<RowBlock> readHere(Range range, long rowBytes) {
     try {
       return readCopy(range, rowBytes);
-    } catch (CorruptBlock _) {
+    } catch (CorruptBlock | InternalError _) {
+      // The latter is how the JVM reports a mapped page that cannot be read.
       range.group().parts().forEach(service::suspect);
       range.group().removed().forEach(service::suspect);
       return readCopy(range, rowBytes);
