@@ -255,10 +255,11 @@ final class BackupRoutes {
     }
   }
 
-  /** A client goes on only after a refusal that is worth repeating, so any other frees the pin. */
+  /** A final refusal frees the pin, unless its client has left it and gone on at another node. */
   private RuntimeException givingUp(
       RouteRequest request, BackupApi.Target target, RuntimeException failure) {
-    if (!(failure instanceof Refusal refusal && refusal.kind().isWorthRepeating())) {
+    if (!(failure instanceof Refusal refusal && refusal.kind().isWorthRepeating())
+        && request.isAwaited().getAsBoolean()) {
       var _ = service.endBackup(request.caller(), target.requestId());
     }
     return failure;

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -166,7 +167,8 @@ public final class HttpApi implements RequestHandler {
       byte[] body = room.during(exchange::readBody);
       byte[] content = BLOCK.matcher(head.target()).matches() ? new byte[0] : body;
       Origin origin = admission.admit(authenticator.verify(head), head, content, exchange);
-      HttpReply reply = answer(origin, head.method(), head.target(), body, room);
+      HttpReply reply =
+          answer(origin, head.method(), head.target(), body, room, () -> isConnected(exchange));
       admission.tellPosition(origin, head, exchange);
       // A client that reads slowly keeps its reply on the heap.
       room.resize(reply.body().length);
@@ -177,10 +179,18 @@ public final class HttpApi implements RequestHandler {
     }
   }
 
+  private static boolean isConnected(Exchange exchange) {
+    try {
+      return exchange.isClientConnected();
+    } catch (InterruptedException e) {
+      throw Futures.stopping();
+    }
+  }
+
   /** Answers someone who is already known, in this process. */
   public HttpReply answer(Caller caller, String method, String target, byte[] body) {
     try (RequestHeap.Room room = heap.open(caller.analyst())) {
-      return answer(Origin.of(caller, 0), method, target, body, room);
+      return answer(Origin.of(caller, 0), method, target, body, room, () -> true);
     }
   }
 
@@ -198,9 +208,14 @@ public final class HttpApi implements RequestHandler {
   }
 
   private HttpReply answer(
-      Origin origin, String method, String target, byte[] body, RequestHeap.Room room) {
+      Origin origin,
+      String method,
+      String target,
+      byte[] body,
+      RequestHeap.Room room,
+      BooleanSupplier isAwaited) {
     try {
-      return routeTable.answer(origin, method, target, body, room);
+      return routeTable.answer(origin, method, target, body, room, isAwaited);
     } catch (Refusal refusal) {
       return refused(refusal);
     } catch (ProgramError error) {

@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -18,9 +19,15 @@ import org.accrete.server.http.RequestHeap;
  *
  * @param values of the route's variables and of the query string, by name
  * @param room covers the body, and is held until the reply has been sent
+ * @param isAwaited whether the client still waits for this copy of its request
  */
 @SuppressWarnings("ArrayRecordComponent")
-record RouteRequest(Origin origin, Map<String, String> values, byte[] body, RequestHeap.Room room) {
+record RouteRequest(
+    Origin origin,
+    Map<String, String> values,
+    byte[] body,
+    RequestHeap.Room room,
+    BooleanSupplier isAwaited) {
   /** The listing, its JSON as that is written, and the finished reply. */
   private static final int COPIES_OF_A_LISTING = 3;
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
@@ -30,14 +31,20 @@ final class RouteTable {
   }
 
   HttpReply answer(
-      Origin origin, String method, String target, byte[] body, RequestHeap.Room room) {
+      Origin origin,
+      String method,
+      String target,
+      byte[] body,
+      RequestHeap.Room room,
+      BooleanSupplier isAwaited) {
     QueryStringDecoder url = new QueryStringDecoder(target);
     String[] segments = url.rawPath().split("/");
     for (Route route : routes) {
       Map<String, String> values = new HashMap<>();
       if (route.method().equals(method) && matches(route.path().split("/"), segments, values)) {
         url.parameters().forEach((name, given) -> values.putIfAbsent(name, given.getFirst()));
-        RouteRequest request = new RouteRequest(withParameters(origin, values), values, body, room);
+        RouteRequest request =
+            new RouteRequest(withParameters(origin, values), values, body, room, isAwaited);
         request.verifyBody();
         Object answer = route.action().run(request);
         return answer instanceof HttpReply reply ? reply : HttpReply.json(answer);

@@ -36,8 +36,20 @@ class BackupRoutesTest {
   /** This node has no folder for backups, and no client goes on after such a refusal. */
   @ParameterizedTest
   @ValueSource(strings = {"tasks", "commit"})
-  @SuppressWarnings("NullAway") // No row is read.
   void aFinalRefusalFreesWhatTheBackupHeld(String step, @TempDir Path folder) throws IOException {
+    assertEquals(List.of("attempt"), endedByARefusal(step, folder, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tasks", "commit"})
+  void butNotIfTheClientHasGoneOnAtAnotherNode(String step, @TempDir Path folder)
+      throws IOException {
+    assertEquals(List.of(), endedByARefusal(step, folder, false));
+  }
+
+  @SuppressWarnings("NullAway") // No row is read.
+  private static List<Object> endedByARefusal(String step, Path folder, boolean isAwaited)
+      throws IOException {
     List<Object> ended = new ArrayList<>();
     ClusterService leader =
         LoneRoutes.leader((_, method, arguments) -> {
@@ -61,9 +73,11 @@ class BackupRoutesTest {
       Origin origin = Origin.of(Caller.OPERATOR, 0);
       assertThrows(
           Refusal.class,
-          () -> routes.answer(origin, "POST", "/api/v1/backups/" + step, body, room));
+          () ->
+              routes.answer(
+                  origin, "POST", "/api/v1/backups/" + step, body, room, () -> isAwaited));
     }
-    assertEquals(List.of("attempt"), ended);
+    return ended;
   }
 
   @ParameterizedTest

@@ -61,7 +61,7 @@ class MetricsRouteTest {
     Origin revoked = Origin.of(new Caller("vera", false), 1);
 
     try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
-      return routes.answer(revoked, "GET", "/metrics", new byte[0], room);
+      return routes.answer(revoked, "GET", "/metrics", new byte[0], room, () -> true);
     }
   }
 

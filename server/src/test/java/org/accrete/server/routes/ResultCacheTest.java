@@ -167,7 +167,7 @@ class ResultCacheTest {
   private QueryResult read(long query) {
     try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
       RouteRequest request =
-          new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room);
+          new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room, () -> true);
       return results.forPage(request, query, Optional.of(SNAPSHOT.sequence())).answer();
     }
   }

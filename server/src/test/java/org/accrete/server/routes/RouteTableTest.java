@@ -29,9 +29,11 @@ class RouteTableTest {
       Refusal refusal =
           assertThrows(
               Refusal.class,
-              () -> routes.answer(origin, "POST", TARGET, "123456788".getBytes(UTF_8), room));
+              () ->
+                  routes.answer(
+                      origin, "POST", TARGET, "123456788".getBytes(UTF_8), room, () -> true));
       assertTrue(refusal.kind().isWorthRepeating());
-      routes.answer(origin, "POST", TARGET, "123456789".getBytes(UTF_8), room);
+      routes.answer(origin, "POST", TARGET, "123456789".getBytes(UTF_8), room, () -> true);
     }
     assertEquals(List.of("123456789"), loaded);
   }
