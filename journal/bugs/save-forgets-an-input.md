@@ -8,7 +8,8 @@
 
 **Fix.** `SupersededInputs` makes the save stale once that input has changed, unless it was made again from the save's own rows. Counting that change too would make each of the two stale in turn, and the first refresh would leave both unreadable.
 Where a step between them has gone, the input is taken to come from those rows.
+Our first version followed the steps by their versions. A tester of it restored two data sets in turn, which left both stale for good, so they are now followed by name.
 
 **Cost.** The save is then refused like any stale relation, and its queries must be repeated by hand.
 
-**Tests.** `StaleRelationsTest.itStillFollowsAnInputThatItMadeStale`, and the one after it.
+**Tests.** `StaleRelationsTest.itStillFollowsAnInputThatItMadeStale`, the one after it, and `test_the_order_of_restores_makes_no_save_stale`.

@@ -141,3 +141,25 @@ def test_steady_appends_do_not_starve_a_backup(cluster, allowed):
             cluster.load("growing", {"r0": {"x": [appends]}}, append=True)
         backup.result()
     assert appends < 300
+
+
+def test_the_order_of_restores_makes_no_save_stale(cluster, allowed):
+    def save(dataset, output, source):
+        rule = f".decl {output}(x: number) .output {output} {output}(x) :- {source}(x)."
+        cluster.query(rule, source.split(".")[0], save_as=dataset, replace=True)
+
+    names = ("whole", "middle", "cuts")
+    cluster.load("whole", {"raw": {"x": [1]}})
+    save("whole", "halo", "whole.raw")
+    save("middle", "step", "whole.halo")
+    save("cuts", "good", "middle.step")
+    save("whole", "halo", "cuts.good")
+    for name in names:
+        cluster.refresh(name)
+        cluster.backup(name, allowed / "backups" / name)
+    for name in names:
+        cluster.drop(name)
+    for name in names:
+        cluster.restore(name, allowed / "backups" / name)
+
+    assert [cluster.refresh(name)["skipped"] for name in names] == [[], [], []]

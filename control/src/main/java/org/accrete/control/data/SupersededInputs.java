@@ -41,22 +41,23 @@ record SupersededInputs(Catalogue state, Staleness now, Recipe recipe) {
         && (stored.version() != stored.created() || !mayComeFromOutputs(stored));
   }
 
-  /** It may if one of the steps between has gone. */
+  /**
+   * It may if one of the steps between has gone. Steps are followed by name, since a restore leaves
+   * the versions of other data sets behind.
+   */
   private boolean mayComeFromOutputs(StoredRelation stored) {
     Set<Long> visited = new HashSet<>();
     Deque<Long> open = new ArrayDeque<>(List.of(stored.created()));
     while (!open.isEmpty()) {
-      for (Recipe.Input input : state.recipe(open.remove()).map(Recipe::inputs).orElse(List.of())) {
-        if (input.version() == Recipe.Input.UNKNOWN || input.version() >= recipe.version()) {
-          Optional<Long> maker =
-              now.find(input.dataset(), input.relation())
-                  .map(StoredRelation::created)
-                  .filter(created -> created <= input.version());
-          if (isOutput(input) || maker.isEmpty()) {
-            return true;
-          }
-          maker.filter(visited::add).ifPresent(open::add);
+      for (Recipe.Input input : state.recipe(open.remove()).map(now::sourcesOf).orElse(List.of())) {
+        Optional<Long> maker =
+            now.find(input.dataset(), input.relation()).map(StoredRelation::created);
+        boolean mayBeLater =
+            input.version() == Recipe.Input.UNKNOWN || input.version() >= recipe.version();
+        if (isOutput(input) || (maker.isEmpty() && mayBeLater)) {
+          return true;
         }
+        maker.filter(visited::add).ifPresent(open::add);
       }
     }
     return false;
