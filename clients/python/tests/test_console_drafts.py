@@ -146,3 +146,15 @@ def test_drafts_that_fill_the_tabs_storage_displace_the_oldest(browser: Any, pla
         browser.driver.back()
         assert browser.find("[name=facts]").get_attribute("value").strip() == f"é({visit})"
         browser.driver.back()
+
+
+def test_no_former_rows_are_offered_beneath_new_ones(browser: Any, plain: Any) -> None:
+    plain.load("replaced", {"r": {"s": ["=1+1"]}})
+    browser.sign_in(plain)
+    browser.go("/datasets/replaced")
+    browser.click("Download")
+    browser.sees(".output .warning", "Unchanged")
+    plain.load("replaced", {"r": {"s": ["new"]}}, replace=True)
+    browser.sees(".output td", "new")
+    assert browser.texts(".output .warning") == []
+    browser.sees(".output .bad", "has changed")

@@ -20,9 +20,14 @@ export function rowBrowsers(onpick) {
   const notices = new Map();
   return (relation) => {
     if (!notices.has(relation.name)) notices.set(relation.name, h("div"));
-    return rowBrowser(relation, onpick, notices.get(relation.name));
+    const notice = notices.get(relation.name);
+    // A choice that is still on offer would save the former rows.
+    if (notice.querySelector("button")) patch(notice, h("pre.notice.bad", changed(relation.name)));
+    return rowBrowser(relation, onpick, notice);
   };
 }
+
+const changed = (name) => `${name} has changed. Download it again for these rows.`;
 
 /**
  * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
@@ -104,6 +109,7 @@ function rowBrowser(relation, onpick, notice) {
     patch(notice);
     const { pieces, hasFormula } = await csv((text) => text);
     if (!hasFormula) return saveFile(pieces);
+    if (!save.isConnected) throw new Error(changed(name));
     const defuse = (text) => (isFormula(text) ? `'${text}` : text);
     const choices = [
       button("button", "For a spreadsheet, with ' before each", notice, async () =>
