@@ -188,6 +188,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a defect that recurred while its query was failed ended the leader](bugs/defect-while-a-query-fails.md) | fixed |
 | [a comma in a column's name shifted the columns of a download](bugs/download-with-an-unquoted-header.md) | fixed |
 | [a download that an append ended gave neither a file nor a message](bugs/download-ends-in-silence.md) | fixed |
+| [a program with an edited part was recorded as the library's](bugs/edited-part-called-the-library.md) | fixed |
 | [a drain called a node safe to stop while it had the last copy](bugs/drain-gives-up-the-last-copy.md) | fixed |
 | [a node served an answer's pages after its query was dropped](bugs/dropped-answer-still-served.md) | fixed |
 | [a galaxy's field was looked up at the snapshot of its infall](bugs/field-joined-on-another-snapshot.md) | fixed |

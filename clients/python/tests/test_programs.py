@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -145,6 +147,22 @@ def test_a_copy_of_a_part_takes_the_place_of_the_librarys(cluster, tmp_path, mon
     subprocess.run(command, check=True, timeout=300)
     cluster.load_files("unedited", "forests", folder=tmp_path)
     assert len(cluster.dataset("unedited").main_branches([1])) == 1
+
+
+def test_a_program_with_an_edited_part_is_not_recorded_as_the_librarys(
+    cluster: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def library() -> Any:
+        halo = [(3, -1, 1, 13.0, 3)]
+        query = cluster.query("mergers.dl", facts={"halo": halo, "stellar": [], "galaxy": [3]})
+        return cluster._connection.json("GET", f"queries/{query.id}/submission").get("library")
+
+    monkeypatch.chdir(tmp_path)
+    write_all(tmp_path, {"mergers.dl": cluster.source("mergers")})
+    assert library() == "mergers"
+    part = (Path(__file__).parents[3] / "rules/parts/merger-classes.dl").read_text()
+    write_all(tmp_path, {"parts/merger-classes.dl": part.replace("= 0.25", "= 0.5")})
+    assert library() is None
 
 
 def write_all(folder, files):

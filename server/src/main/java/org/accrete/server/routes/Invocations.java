@@ -43,11 +43,10 @@ final class Invocations {
    */
   static Invocation of(QuerySubmission given, Program program, Map<String, List<byte[]>> facts) {
     ProgramText source = given.program();
-    Optional<String> library = libraryName(source);
+    boolean hasOwnFiles = source.includes() != null && !source.includes().isEmpty();
+    Optional<String> library = hasOwnFiles ? Optional.empty() : libraryName(source);
     boolean keepsSource =
-        library.isEmpty()
-            && source.text().length() <= MOST_SOURCE_CHARACTERS
-            && (source.includes() == null || source.includes().isEmpty());
+        library.isEmpty() && source.text().length() <= MOST_SOURCE_CHARACTERS && !hasOwnFiles;
     Map<String, Long> rows = new TreeMap<>();
     facts.forEach((relation, blocks) -> {
       int arity = program.find(relation).map(found -> Math.max(1, found.arity())).orElse(1);
