@@ -20,6 +20,9 @@ A developer who took up the first of these found the others. Each was shown in C
 | Read the pad, and so the token. We were wrong that a file is not told earlier addresses: `navigation.entries()` lists them. | The pad is now in `history.state`, which that list does not give. We first told the page to send no referrer, which should hide its addresses, but Chromium still listed them. |
 | Add an `https://` address to the stored list of nodes. When its own node failed, the console asked there, and over TLS it sends the whole token. | Only hosts and ports are stored. Without TLS the console asks only on loopback, with a bound token. |
 
+We first encrypted the drafts of served pages too. A tester found that with `--insecure-plaintext` a reload then lost them, since browsers give such a page no cryptography.
+A served page has its own storage, and keeps them as they are (`test_a_served_page_keeps_its_draft_though_it_cannot_encrypt`).
+
 Keeping drafts in `history.state` needs no key, but browsers limit how often a page may write there, and the editor writes at every keystroke.
 
 **Cost.** A draft reaches the storage a moment after it is typed. After a reload, only the token that wrote a draft can read it. Opening a copy of the console's address no longer signs the tab in.

@@ -158,3 +158,16 @@ def test_no_former_rows_are_offered_beneath_new_ones(browser: Any, plain: Any) -
     browser.sees(".output td", "new")
     assert browser.texts(".output .warning") == []
     browser.sees(".output .bad", "has changed")
+
+
+def test_a_served_page_keeps_its_draft_though_it_cannot_encrypt(browser: Any, cluster: Any) -> None:
+    """A browser gives no cryptography to a page at an http:// address off loopback."""
+    script = {"source": "delete Crypto.prototype.subtle"}
+    browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", script)
+    browser.sign_in(cluster)
+    browser.click("New query")
+    browser.write("?- kept = 1.")
+    browser.sees(".verdict", "gives")
+    browser.driver.refresh()
+    browser.sees(".cm-content")
+    assert browser.texts(".cm-content") == ["?- kept = 1."]

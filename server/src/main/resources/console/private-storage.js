@@ -1,9 +1,12 @@
-// Keeps texts through reloads of a tab. A browser lets all files share their storage, so each text
-// is encrypted under the token. Browsers encrypt asynchronously, so the page works on its own copies.
+// Keeps texts through reloads of a tab. A browser lets all files share their storage, so a page that
+// is a file encrypts each text under the token. That is asynchronous, so it works on its own copies.
 
 import { decrypt, encrypt, keyFrom } from "./bound-token.js";
 
 const PREFIX = "private ";
+
+/** A served page has its own storage. At an http:// address it may have no means to encrypt. */
+const IS_SHARED = location.protocol === "file:";
 
 const texts = new Map();
 let holder;
@@ -25,8 +28,7 @@ export function keepPrivately(name, text, expendable = []) {
   inTurn(async () => {
     if (texts.get(name) !== text) return;
     if (text === null) return sessionStorage.removeItem(PREFIX + name);
-    const bytes = new Uint8Array(await encrypt(await keyOf(token, name), text));
-    store(name, Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""), expendable);
+    store(name, IS_SHARED ? await encrypted(token, name, text) : text, expendable);
   });
 }
 
@@ -39,19 +41,29 @@ const storedNames = () =>
     .filter((key) => key.startsWith(PREFIX))
     .map((key) => key.slice(PREFIX.length));
 
+async function encrypted(token, name, text) {
+  const bytes = new Uint8Array(await encrypt(await keyOf(token, name), text));
+  return Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
+}
+
 /** Fails for a text that another token or another page has written. */
+async function decrypted(token, name, stored) {
+  const bytes = Uint8Array.from(stored, (each) => each.charCodeAt());
+  return decrypt(await keyOf(token, name), bytes);
+}
+
 async function load(token, name) {
-  const bytes = Uint8Array.from(sessionStorage.getItem(PREFIX + name), (each) => each.charCodeAt());
-  const text = await decrypt(await keyOf(token, name), bytes);
+  const stored = sessionStorage.getItem(PREFIX + name);
+  const text = IS_SHARED ? await decrypted(token, name, stored) : stored;
   if (!texts.has(name)) texts.set(name, text);
 }
 
-function store(name, encrypted, [first, ...others]) {
+function store(name, value, [first, ...others]) {
   try {
-    sessionStorage.setItem(PREFIX + name, encrypted);
+    sessionStorage.setItem(PREFIX + name, value);
   } catch (error) {
     if (!first) throw error;
     sessionStorage.removeItem(PREFIX + first);
-    store(name, encrypted, others);
+    store(name, value, others);
   }
 }
