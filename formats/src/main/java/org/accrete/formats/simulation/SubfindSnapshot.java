@@ -81,9 +81,13 @@ final class SubfindSnapshot {
 
   /** Whether the run has them, although it may have yet to form the first. */
   private boolean hasStars() {
-    return holds(StarParticles.TYPE)
-        || omits(StarParticles.TYPE)
-        || present.stream()
+    return holds(StarParticles.TYPE) || omits(StarParticles.TYPE) || formsStars();
+  }
+
+  /** A run with fewer types has no place for their masses. */
+  private boolean formsStars() {
+    return haloes.components(haloes.group() + "MassType") > StarParticles.TYPE
+        && present.stream()
             .filter(each -> each.index() == GAS)
             .anyMatch(gas -> gas.inFirstChunk("StarFormationRate", found -> found).isPresent());
   }

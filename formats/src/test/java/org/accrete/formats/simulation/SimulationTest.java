@@ -137,6 +137,12 @@ class SimulationTest {
     assertEquals(Set.of(), read(folder, SnapshotSelection.ALL).getOrDefault("stellar", Set.of()));
     toy.writeChanged(0, gas -> gas.put("StarFormationRate", gas.get("ParticleIDs")));
     assertEquals(toy.expected.get("stellar"), read(folder, SnapshotSelection.ALL).get("stellar"));
+
+    // GADGET-4 can be built with fewer types.
+    toy.writeCatalogueChanged(
+        "Subhalo",
+        haloes -> haloes.getOrDefault("SubhaloMassType", List.of()).replaceAll(_ -> new double[3]));
+    assertEquals(Set.of(), read(folder, SnapshotSelection.ALL).getOrDefault("stellar", Set.of()));
   }
 
   @Test
