@@ -18,6 +18,7 @@ That first fix missed the faults that lie in the stored text, which `EarlierLink
 | includes a corrected file of the library, has a string that was not UTF-8, or ignored a `--use` | The save is stale, and no refresh runs that text. `refresh` prints the command that saves it again. |
 
 We thought of replacing the library's files inside a user's program too. But the console's "Edit a copy" lets a user change those lines and keep their markers, and the replacement would silently undo that.
+For the same reason a library program that ran beside an edited part keeps its text. A tester saw that our first version would have replaced it.
 A text that today's compiler refuses, such as one with a numeral that a float would round, stays stale until its author corrects it and saves again. A fresh run gets the same message.
 
 **What is left.** A client may have included the wrong file: across a linked folder, beside an edited copy of a part, or in Python after a comment. Python may also have sent a `float32` parameter rounded.

@@ -55,6 +55,13 @@ public final class EarlierLinking {
     return LONE_RETURN.matcher(source.text()).find() || setsAParameterTwice() || sharesAPrefix();
   }
 
+  /** Such as an edited copy of a part of the library. */
+  public boolean includesUsersFile() {
+    return Lexer.tokens(source).stream()
+        .map(token -> token.span().position().file())
+        .anyMatch(file -> !file.equals(source.mainFile()) && !file.startsWith("<"));
+  }
+
   private boolean includesCorrectedFile() {
     return CORRECTED.stream()
         .map(name -> IncludeExpansion.LIBRARY + name + LibrarySources.ENDING)

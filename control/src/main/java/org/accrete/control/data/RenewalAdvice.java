@@ -154,7 +154,7 @@ final class RenewalAdvice {
   private List<String> program(Recipe.Input relation, Recipe recipe) {
     Invocation given = recipe.request().invocation();
     String name = recipe.request().programName();
-    if (!given.library().isEmpty()) {
+    if (!given.library().isEmpty() && !recipe.hasFaultyText()) {
       return List.of(given.library());
     } else if (name.endsWith(".dl")) {
       return List.of(name.matches("(?s)[-@].*") ? "./" + name : name);

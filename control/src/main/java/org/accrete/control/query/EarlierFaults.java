@@ -50,6 +50,7 @@ final class EarlierFaults {
         new EarlierLinking(request.programName(), request.unlinkedProgram(), request.linkOptions());
     if (EarlierLinking.isCorrected(library) || text.isFaulty()) {
       return LibrarySources.text(library)
+          .filter(_ -> !text.includesUsersFile())
           .map(today -> recipe.withProgram(linked(today, request)).doubted(REASON))
           .orElseGet(() -> recipe.doubted(Recipe.FAULTY_TEXT));
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.LibrarySources;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.control.api.Invocation;
@@ -75,8 +76,24 @@ class RecipeLookupsTest {
     assertFalse(completed(".include \"lineage\"", "box").hasFaultyText());
     assertTrue(completed(".include \"mergers\"", "box").hasFaultyText());
     String named = ".decl e(id: number) .input e(dataset=\"box\") .output e";
-    assertFalse(completed(named, Map.of("e", "box"), "box", "more").hasFaultyText());
-    assertTrue(completed(named, Map.of("e", "more"), "box", "more").hasFaultyText());
+    assertFalse(completed("", named, Map.of("e", "box"), "box", "more").hasFaultyText());
+    assertTrue(completed("", named, Map.of("e", "more"), "box", "more").hasFaultyText());
+  }
+
+  @Test
+  void anEditedPartIsNotReplacedByTheLibrarys() {
+    String part = "parts/merger-classes";
+    String edited = LibrarySources.text(part).orElseThrow().replace("0.25", "0.5");
+    for (boolean isEdited : List.of(false, true)) {
+      String text =
+          Linker.include(
+              "mergers.dl",
+              LibrarySources.text("mergers").orElseThrow(),
+              path -> Optional.of(edited).filter(_ -> isEdited && path.startsWith(part)));
+      Recipe recipe = completed("mergers", text, Map.of(), "box");
+      assertEquals(isEdited, recipe.hasFaultyText());
+      assertEquals(isEdited, recipe.request().program().contains("major_ratio: float = 0.5"));
+    }
   }
 
   private static Recipe.Lookup missing(String dataset) {
@@ -88,10 +105,11 @@ class RecipeLookupsTest {
   }
 
   private static Recipe completed(String text, String... names) {
-    return completed(text, Map.of(), names);
+    return completed("", text, Map.of(), names);
   }
 
-  private static Recipe completed(String text, Map<String, String> use, String... names) {
+  private static Recipe completed(
+      String library, String text, Map<String, String> use, String... names) {
     List<String> datasets = List.of(names);
     String linked =
         Linker.link(
@@ -102,7 +120,7 @@ class RecipeLookupsTest {
             name -> name.equals("box") ? List.of(RelationSchema.ofNumbers("e", "id")) : List.of());
     Optional<String> box = Optional.of("box");
     var options =
-        new Invocation("", "", datasets, use, Map.of(), List.of(), List.of(), Map.of(), 0);
+        new Invocation(library, "", datasets, use, Map.of(), List.of(), List.of(), Map.of(), 0);
     var request =
         new QueryRequest(
             "", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options, Map.of());
