@@ -202,6 +202,7 @@ final class DatasetSalvage {
     List<CatalogueEntry> entries = withoutDropped(contents, gap);
     String dataset = contents.dataset();
     candidates.remove(dataset);
+    workingState.put(state.get(LostDecisions.class, 0).withAdopted(contents));
     // A load that the log left open may be among the tables.
     state.all(LoadEntry.class).stream()
         .filter(load ->

@@ -19,7 +19,8 @@ import org.accrete.core.wire.Tag;
  * @param lastFormerVersion this cluster's own versions are higher
  * @param found the former tables that have been seen whole since, and so had not been freed
  * @param soughtBefore for each data set that an earlier recovery had yet to find, what {@code
- *     firstLostTable} was then. Any other has moved on from the records of that time.
+ *     firstLostTable} was then. Any other has moved on from the records of that time. For one that
+ *     has adopted a record, the serial after that.
  */
 @Tag(74)
 public record LostDecisions(
@@ -55,6 +56,13 @@ public record LostDecisions(
   /** A record of the data set with a lower serial says nothing that the log does not. */
   public long firstLostSerial(String dataset) {
     return soughtBefore.getOrDefault(dataset, firstLostTable);
+  }
+
+  /** That record and all earlier ones have then been used up. */
+  public LostDecisions withAdopted(DatasetRecord.Contents contents) {
+    Map<String, Long> serials = new TreeMap<>(soughtBefore);
+    serials.put(contents.dataset(), contents.serial() + 1);
+    return new LostDecisions(firstLostTable, firstOwnTable, lastFormerVersion, found, serials);
   }
 
   /** What a further recovery takes over as {@link #soughtBefore}. */

@@ -169,6 +169,23 @@ class DatasetSalvageTest extends QueryScenario {
   }
 
   @Test
+  void aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost() {
+    loadRelation("scratch");
+    DatasetEntry sky = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
+    cluster.unavailable.addAll(sky.find("scratch").orElseThrow().tables());
+    long rewritten = cluster.load("spare", 1_000);
+    recoverWithoutHeir();
+    reportRecord();
+
+    DatasetEntry adopted = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
+    DatasetEntry later =
+        adopted.withRewritten(adopted.find("edge").orElseThrow().in(List.of(rewritten)));
+    RepartitioningTest.takeOverAfter(cluster, List.of(later), List.of());
+    cluster.pass(20_000);
+    assertEquals(later.tables(), cluster.segmentsOf("sky"));
+  }
+
+  @Test
   void aNewLeaderNeedNotFindADataSetAgain() {
     cluster.load("sea", 10);
     recoverWithoutHeir();
