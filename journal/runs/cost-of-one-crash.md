@@ -1,9 +1,31 @@
 # What one crash costs each kind of long stage
 
-**These runs do not show promise 4.** With a core for each node, one crash cost an ordering at most 42 reported seconds. An index build lost 102 before [a fix](../bugs/backups-merge-after-a-crash.md), and nothing measurable after it.
-A flood lost about 48, which is little slack, and [a second crash in it](../bugs/flood-restores-slowly.md) reported 133. The other five kinds have only [the first runs](#the-first-runs-on-one-shared-core), in which they lost under 45. The early crash of an index build has never been run.
+**These runs do not show promise 4.** On `d16884d6`, one crash cost five kinds of stage under 45 seconds. A late crash cost an index build 73, for which there is now [a fix](../bugs/long-seal-without-a-checkpoint.md),
+and a crash cost a load 65 and 70. An ordering's early crash is near the limit, and [a second crash in a flood](../bugs/flood-restores-slowly.md) reported 133 on an earlier build.
 
-## With a core for each node
+## All eight kinds, on `d16884d6`
+
+A tester that wrote none of the code ran the release on three nodes of one thread and 700M, each pinned to a core. A script ran the programs of `LongStage`, and killed a node at 12%, 50% or 87% of the stage.
+The victim was the leader in the middle, and another node otherwise, and it was started again after five seconds. Every answer had the digest of its run without a fault.
+
+All nodes ran with `-XX:TieredStopAtLevel=1`. In the kinds marked *, the tables and much of the runtime were also interpreted. Each figure is of one run on a busy machine, and differences are uncertain by up to 45 seconds.
+Each cell has the seconds by which the client waited longer, and then `lost_seconds`.
+
+| kind | million rows | seconds in the stage | early | middle | late |
+| --- | --- | --- | --- | --- | --- |
+| load*, which reports no loss | 34 | only 93 | not run | **65** | **70** |
+| index build* | 64 | 235 | 55, **157** | -45, 23 | **73**, **103** |
+| count in slices | 6 | 184 | 14, 21 | 29, 23 | 12, 23 |
+| flood* | 48 | 233 | not run | 12, 49 | 42, **75** |
+| spilled recursion | 6 | 190 | 14, 17 | 27, 14 | 18, 31 |
+| ordering* | 64 | 225 | 39, **67** | 25, 36 | 15, 30 |
+| seal | 64 | 184, of which 125 were sealing | 13, 22 | 3, 37 | -18, 21 |
+| refresh | 6 | 212 | -7, 3 | 7, 4 | 24, 5 |
+
+The report was below the wait in four cells, by up to 19 seconds, which single runs cannot settle. The node that had returned often worked alone for the last 25 to 55 seconds, and in the spilled recursion and the refresh that time went unreported.
+A fixed loop timed the cores throughout most runs. At equal speed, the loads lost about 53 and 58 seconds, and the ordering's early crash about 59.
+
+## Earlier runs, with a core for each node
 
 Three nodes of one thread, with 700M each, or 512M for the index build. Each was pinned to a core. The input was loaded at full speed as the data set `edges-ROWS`, and the nodes were then restarted with slowed code.
 `bin/benchmark --cluster DIR --scenarios crashes --loss crash --programs KIND --rows ROWS` made the runs. Those marked * ran the same programs and faults from a script. The query's status was read every two seconds.
