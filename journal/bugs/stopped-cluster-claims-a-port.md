@@ -13,6 +13,7 @@ By reading, `cluster stop` would have acted on the wrong folder, and `init` and 
 **Second fix.** That left one bare address with credentials in the default place, and `init`, `node` and `recover`, which have no cluster to ask. `init` now never takes a local cluster's credentials.
 If there are default credentials, a client passes over a stopped local cluster when something listens at the address. `node` and `recover` pass over it unless their `--data` lies in its folder.
 Passing over every stopped cluster was simpler, but `recover` on a local node's folder would then have replaced the default credentials.
+A tester found that we first missed `--data .` inside such a folder, and refused it.
 
 **Cost.** One more connection, only in that case. A node of a local cluster that is started by hand looks like another cluster's, so a user who has default credentials must name the local ones.
 

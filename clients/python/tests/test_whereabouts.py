@@ -58,9 +58,11 @@ def test_init_and_recover_leave_a_stopped_local_clusters_credentials_alone(
         accrete.command.run(command, "--coordinators", address, "--data", tmp_path / "other")
         assert token.read_text() == before
 
-    own = tmp_path / "stopped/node0"
-    accrete.command.run("recover", "--coordinators", address, "--data", own)
-    assert token.read_text() != before
+    (tmp_path / "link").symlink_to(tmp_path / "stopped/node0")
+    for own in ("stopped/node0/.", "link", "stopped/node0"):
+        accrete.command.run("recover", "--coordinators", address, "--data", f"{tmp_path}/{own}")
+        assert token.read_text() != before
+        before = token.read_text()
 
 
 def test_a_running_local_cluster_has_its_own_credentials(

@@ -53,10 +53,14 @@ public record ClusterFolder(Path path) {
     }
   }
 
-  /** Whether that is the folder of one of its nodes. */
+  /** Whether that is the folder of one of its nodes, which may be a link or not yet exist. */
   boolean holds(Path data) {
+    return isAt(data.resolve("..")) || isAt(data.toAbsolutePath().normalize().resolveSibling("."));
+  }
+
+  private boolean isAt(Path other) {
     try {
-      return Files.isSameFile(path, data.toAbsolutePath().resolveSibling("."));
+      return Files.isSameFile(path, other);
     } catch (IOException missing) {
       return false;
     }
