@@ -134,6 +134,8 @@ class DoubtfulTextTest {
   @Test
   void numberedNamesInAnotherOrderAreRefused() throws IOException {
     text("# 1:mass 2:id\n1\t2\n", "id mass").fails("another order");
+    text("# 1: mass 2: id\n1\t2\n", "id mass").fails("another order");
+    assertRows("1|2|3", text("# snapshot 12: id mass\n1\t2\t3\n", "id snapshot mass"));
     assertRows("1|2", text("# 1:id 2:mass\n1\t2\n", "id mass"));
   }
 

@@ -29,7 +29,7 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
   private static final Pattern LABEL = Pattern.compile("^\\W*\\w+:\\s");
 
   /** A column's number before its name, as in {@code # 1:id 2:mass}. */
-  private static final Pattern NUMBERING = Pattern.compile("(?<=[#\\s])\\d+:(?=\\p{L})");
+  private static final Pattern NUMBERING = Pattern.compile("(?<=[#\\s])\\d+: ?(?=\\p{L})");
 
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
@@ -81,7 +81,8 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
    * delimiter sets it apart from a sentence, the more it must resemble the declaration.
    */
   void checkComment(String line) {
-    String comment = NUMBERING.matcher(line).replaceAll("");
+    String comment =
+        line.matches("(?s)\\W*+[01]:.*") ? NUMBERING.matcher(line).replaceAll("") : line;
     CommentedHeader header = CommentedHeader.of(comment, dialect);
     boolean isList = header.isDelimited() && !dialect.delimiter().matches(" *");
     List<String> words =
