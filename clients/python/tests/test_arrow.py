@@ -102,6 +102,7 @@ def test_a_column_of_no_strings_holds_symbols(cluster):
     frame = polars.DataFrame({"kind": ["central"]})
     for rows in (0, 1):
         cluster.load("no_strings", {"r": frame[:rows]}, append=True)
+    assert cluster.query("?- r(kind).", "no_strings")["answer"].tolist() == [("central",)]
 
 
 def test_times_of_separate_files_must_have_one_unit(cluster, allowed):

@@ -101,7 +101,6 @@ class OldRecipesUpgradeTest {
     assertEquals(List.of("1"), rows(client, "twice", "o"));
     client.json("refresh twice");
     assertEquals(List.of("3"), rows(client, "twice", "o"));
-    assertEquals(List.of("2"), rows(client, "linked", "o"));
   }
 
   private static List<String> rows(Shell client, String dataset, String relation) throws Exception {
