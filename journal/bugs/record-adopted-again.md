@@ -8,4 +8,6 @@
 
 **Fix.** The adoption logs the record's serial in `LostDecisions`, and only later records count from then on, also after a further recovery. It needs no new field, and costs nothing.
 
-**Test.** `DatasetSalvageTest.aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost`, which failed without the fix.
+**What remains.** A log of format 8, which no release has had, does not say what was adopted. If a relation is still lost, its record is adopted once more after the upgrade. Drop what is lost first.
+
+**Test.** `DatasetSalvageTest.aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost`, which failed without the fix, and `noEarlierRecordIsAdoptedAfterALaterOne`.

@@ -6,7 +6,7 @@
 
 **Cause.** While anything is lost, the nodes keep the former cluster's records. The second recovery sought all of those again, since it may follow the first at once. But it counted only its own changes as later than they are.
 
-**Fix.** A further recovery seeks the older records only for data sets that the earlier one had yet to find (`LostDecisions.soughtBefore`). Those have gained nothing since, because they refuse additions.
+**Fix.** A further recovery seeks the older records only for data sets that the earlier one had yet to find (`LostDecisions.soughtBefore`). Those have gained nothing since, because they refuse additions. A log of format 8 does not list what was found, so a data set that has gained anything counts as found.
 An archive is likewise taken only for a query that ended at the time that it records. The tester's case now keeps its rows and its tag.
 
 **Weighed and not built.** Comparing a record's versions with the data set's would reject a good record whenever the log's newest version belongs to a tag that a lost decision removed.

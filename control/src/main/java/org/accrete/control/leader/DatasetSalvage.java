@@ -121,11 +121,7 @@ final class DatasetSalvage {
 
   /** Whether the data set has gained anything since the recovery, or kept nothing of the record. */
   private boolean isOvertaken(DatasetRecord.Contents contents, LostDecisions gap) {
-    return state.versionsOf(contents.dataset()).stream()
-            .anyMatch(version ->
-                version.created() > gap.lastFormerVersion()
-                    || version.relations().stream()
-                        .anyMatch(each -> each.version() > gap.lastFormerVersion()))
+    return state.versionsOf(contents.dataset()).stream().anyMatch(gap::hasAddedTo)
         || withoutDropped(contents, gap).stream()
             .noneMatch(entry -> entry instanceof DatasetEntry own && !own.isTag());
   }

@@ -58,6 +58,12 @@ public record LostDecisions(
     return soughtBefore.getOrDefault(dataset, firstLostTable);
   }
 
+  /** Whether this cluster has added anything to the data set or tag. */
+  public boolean hasAddedTo(DatasetEntry dataset) {
+    return dataset.created() > lastFormerVersion
+        || dataset.relations().stream().anyMatch(each -> each.version() > lastFormerVersion);
+  }
+
   /** That record and all earlier ones have then been used up. */
   public LostDecisions withAdopted(DatasetRecord.Contents contents) {
     Map<String, Long> serials = new TreeMap<>(soughtBefore);
@@ -74,6 +80,10 @@ public record LostDecisions(
         sought.computeIfAbsent(DatasetName.parse(each.name()).dataset(), this::firstLostSerial);
       }
     }
+    // A log of format 8 lists nothing as found, but only what had been found could gain anything.
+    datasets.stream()
+        .filter(this::hasAddedTo)
+        .forEach(each -> sought.remove(DatasetName.parse(each.name()).dataset()));
     return sought;
   }
 

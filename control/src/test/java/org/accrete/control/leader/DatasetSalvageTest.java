@@ -25,6 +25,8 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log ends before a table was replaced, and the cluster is recovered from it. */
 class DatasetSalvageTest extends QueryScenario {
@@ -140,8 +142,9 @@ class DatasetSalvageTest extends QueryScenario {
   }
 
   /** The holders of both data sets start late. */
-  @Test
-  void aSecondRecoveryTakesOlderRecordsOnlyForWhatTheFirstHadNotFound() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondRecoveryTakesOlderRecordsOnlyForWhatTheFirstHadNotFound(boolean isOfFormat8) {
     long first = cluster.load("sea", 10);
     long heir = recoverWithoutHeir();
     Part unused = new Part(1_001, 0, LostDecisions.FIRST_RECORD_ORDINAL, 1, 8, 0);
@@ -152,6 +155,12 @@ class DatasetSalvageTest extends QueryScenario {
         unused, new DatasetRecord.Contents("sea", 1_002, 4, abandoned).encode());
     cluster.ask(
         new LeaderRequest.AddTag(LeaderFixture.ADA, "tag", "sea", "paper"), LeaderReply.Done.class);
+
+    if (isOfFormat8) {
+      cluster.lacking.add(first);
+      RepartitioningTest.takeOverAfter(
+          cluster, List.of(new LostDecisions(999, 2_000, 1_000)), List.of());
+    }
 
     Catalogue recovered = new Catalogue();
     recovered.apply(
@@ -183,6 +192,24 @@ class DatasetSalvageTest extends QueryScenario {
     RepartitioningTest.takeOverAfter(cluster, List.of(later), List.of());
     cluster.pass(20_000);
     assertEquals(later.tables(), cluster.segmentsOf("sky"));
+  }
+
+  @Test
+  void noEarlierRecordIsAdoptedAfterALaterOne() {
+    long stale = cluster.load("spare", 1_000);
+    long heir = recoverWithoutHeir();
+    cluster.unavailable.add(heir);
+    reportRecord();
+
+    Part earlier = new Part(998, 0, LostDecisions.FIRST_RECORD_ORDINAL, 1, 8, 0);
+    DatasetEntry sky = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
+    List<CatalogueEntry> then =
+        List.of(sky.withRewritten(sky.find("edge").orElseThrow().in(List.of(stale))));
+    cluster.answerFiles.put(earlier, new DatasetRecord.Contents("sky", 999, 4, then).encode());
+    cluster.unknownRecords = List.of(earlier);
+    cluster.replaceLeader();
+    cluster.pass(20_000);
+    assertEquals(List.of(heir), cluster.segmentsOf("sky"));
   }
 
   @Test
