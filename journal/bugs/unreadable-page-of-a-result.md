@@ -11,4 +11,4 @@ An error that comes later, or comes again, still ends the connection, and the cl
 
 **Cost.** None.
 
-**Test.** `PartRowReaderTest`. Its first form cut a real mapping short, failed without the fix, and passed 12,000 times in one JVM. But nothing binds the JVM to throw that error in time, so the test now throws it itself.
+**Test.** `PartRowReaderTest`. It cuts a real mapping short, in a JVM that only interprets, since compiled code may throw the error late. A form that threw the error from a stub was weaker: it read no byte.
