@@ -9,7 +9,7 @@ The same joins are wasted with no fault. The case tolerates 15 seconds, and so c
 
 **Cause.** A key counted as a hub only once it had used up all of its 15 seconds.
 
-**Fix.** After five seconds in one window, the key's time is foretold from the share of its rows that have been begun. The vector under way counts as done, so the estimate is low for rows of equal cost. The case then repeated 9 seconds.
+**Fix.** After five seconds in one window, the key's time is foretold from the share of its rows that have been begun. The vector under way counts as done, so the estimate is low for rows of equal cost. The case then repeated 9 and 12 seconds, in two runs.
 
 | not done | why |
 | --- | --- |
@@ -18,5 +18,8 @@ The same joins are wasted with no fault. The case tolerates 15 seconds, and so c
 | Foretell sooner | A pause counts for two seconds, and must not have a stage given up. |
 
 **Cost.** A key whose first rows are its dearest, as with `a < b`, may be taken for a hub from about nine seconds. A key of one vector of rows still takes the whole 15.
+
+**What is left.** The second plan repeats joins too. For a key of 132 million pairs, it made 181 million with no fault, and 192 million with a crash that reported 1.3 seconds. Those are single runs.
+By reading, a batch that holds its generation open is parked and begun again. That was not traced.
 
 **Tests.** `UnsavedWorkTest.aLargeKeyIsFoundToBeAHubLongBeforeItsLimit`. `aLargeKeyThatWillEndInTimeIsNoHub` guards the other side, and passed before too.

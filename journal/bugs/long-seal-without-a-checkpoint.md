@@ -14,5 +14,7 @@ We did not let a finished part stand for a checkpoint. A part that cannot be pub
 **Cost.** In such a stage, an ordering or an aggregate writes and copies each partition's rows as a run, beside the rest of the seal. That was not timed.
 
 **What a crash still repeats.** If the victim has a partition that is not yet sealed, the pass is repeated for that one. The pass is short, or it would have had checkpoints.
+That was so when we ran the tester's case again, with 52 million rows: the pass of 22 seconds was repeated in 45, and the query ended 60 seconds after the kill. With 64 million rows it had ended after 86, and our one run of that size missed the case.
+So only the tests show the fix at work.
 
 **Tests.** In `LongSealTest`, `aCrashLateInALongSealDoesNotRepeatAShortPass` and `norDoesItRepeatThatOfAnOrdering`.

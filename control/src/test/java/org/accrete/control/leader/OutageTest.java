@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Map;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.Member;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +56,21 @@ class OutageTest extends QueryScenario {
       cluster.pass(950);
     }
     assertEquals(120, cluster.status(query).recoveries().getFirst().lostSeconds(), 3);
+  }
+
+  @Test
+  void overlappingRecoveriesAddUpToNoMoreThanTheQuery() throws IOException {
+    long query = submit(ADA, request(REACH));
+    for (int outages = 0; outages < 3; outages++) {
+      cluster.restartAllAfter(10_000);
+      cluster.pass(30_000);
+    }
+    QueryReport status = cluster.status(query);
+    double lost = status.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum();
+    ExpectedFailure.of(
+        "bugs/lost-seconds-misjudged.md",
+        "s were lost in",
+        () -> assertTrue(lost <= status.seconds(), lost + " s were lost in " + status.seconds()));
   }
 
   @Test
