@@ -9,4 +9,4 @@
 **Fix.** An empty column whose own type is a string holds symbols. Older pandas says only `object`, so an append of no rows also takes the stored types. It costs nothing.
 An empty column of objects or categories that begins a relation is still taken for numbers, and the next append of strings is refused. Give `schema` then.
 
-**Tests.** `test_a_frame_with_no_rows_can_be_appended` and `test_a_column_of_no_strings_holds_symbols`.
+**Tests.** `test_a_frame_with_no_rows_can_be_appended` and `test_a_column_of_no_strings_holds_symbols`. `test_a_frame_of_no_objects_can_begin_a_relation` is expected to fail.

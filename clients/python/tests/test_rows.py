@@ -388,6 +388,17 @@ def test_a_frame_with_no_rows_can_be_appended(cluster, tmp_path, dtype):
     assert cluster.query("?- r(i, k).", tmp_path.name)["answer"].tolist() == [(1, "central")]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=accrete.AccreteError, reason="journal/bugs/empty-frame-has-wrong-types.md"
+)
+def test_a_frame_of_no_objects_can_begin_a_relation(cluster, tmp_path):
+    pandas = pytest.importorskip("pandas")
+    frame = pandas.DataFrame({"id": [1], "kind": pandas.Series(["central"], dtype=object)})
+    for rows in (0, 1):
+        cluster.load(tmp_path.name, {"r": frame[:rows]}, append=True)
+    assert cluster.query("?- r(i, k).", tmp_path.name)["answer"].tolist() == [(1, "central")]
+
+
 def test_a_named_index_is_a_column(cluster):
     pandas = pytest.importorskip("pandas")
     frame = pandas.DataFrame({"halo": [1, 2, 3], "host": [7, 7, 8]}).set_index("halo")
