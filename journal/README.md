@@ -268,7 +268,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash repeats all of a long seal](bugs/crash-repeats-a-seal.md) | partly fixed |
 | [`lost_seconds` left out a lost slice](bugs/lost-seconds-omits-a-slice.md) | fixed |
 | [`lost_seconds` left out a stage that no worker remembered](bugs/lost-seconds-omits-a-restart.md) | fixed |
-| [a crash late in a long seal repeated the whole pass](bugs/long-seal-without-a-checkpoint.md) | fixed |
+| [a crash late in a long seal repeated the whole pass](bugs/long-seal-without-a-checkpoint.md) | fixed where the victim had finished sealing |
 | [`lost_seconds` is misjudged when faults overlap, or work is uneven](bugs/lost-seconds-misjudged.md) | open |
 | [one crash delayed a load by over a minute](bugs/crash-delays-a-load.md) | open; no test |
 | [a large key was found to be a hub only after 15 seconds](bugs/hub-found-late.md) | fixed |

@@ -11,10 +11,10 @@ So the new owners had nearly all the finished parts, but nothing that said what 
 
 We did not let a finished part stand for a checkpoint. A part that cannot be published again is built from the partition's rows, which would then be missing.
 
-**Cost.** In such a stage, an ordering or an aggregate writes and copies each partition's rows as a run, beside the rest of the seal. That was not timed.
+**Cost.** In such a stage, an ordering or an aggregate writes and copies each partition's rows as a run, beside the rest of the seal. In one pair of runs on slowed code and a busy machine, an ordering of 32 million rows took 105 seconds in place of 78, and wrote 529 MB in place of 283.
 
 **What a crash still repeats.** If the victim has a partition that is not yet sealed, the pass is repeated for that one. The pass is short, or it would have had checkpoints.
 That was so when we ran the tester's case again, with 52 million rows: the pass of 22 seconds was repeated in 45, and the query ended 60 seconds after the kill. With 64 million rows it had ended after 86, and our one run of that size missed the case.
-So only the tests show the fix at work.
+A tester then met the case with 58 million rows. The pass of 35 seconds was not repeated, and the query ended 39 seconds after the kill. With 46 million it was repeated, and the query ended after 40 seconds, against 60 before the fix.
 
 **Tests.** In `LongSealTest`, `aCrashLateInALongSealDoesNotRepeatAShortPass` and `norDoesItRepeatThatOfAnOrdering`.
