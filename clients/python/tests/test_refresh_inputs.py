@@ -120,17 +120,33 @@ def test_a_save_does_not_await_its_own_output(cluster: accrete.Cluster, box: str
     assert stored(cluster, box, "p") == [(x,) for x in range(-1, 21)]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/refresh-ignores-its-own-output.md"
+)
 @pytest.mark.parametrize("program", [COPY, DECLARED])
 def test_a_refresh_drops_no_rows_that_a_fresh_run_would_read(
     cluster: accrete.Cluster, box: str, program: str
 ) -> None:
     cluster.query(program + " .input p p(-1).", box, save_as=box)
+    before = stored(cluster, box, "p")
     if program == COPY:
         cluster.load(box, {"e": {"x": [20]}}, replace=True)
     else:
         grow(cluster, box, banned=3)
+    done = cluster.refresh(box)
 
-    assert_skips(cluster, box, "p", "its program now reads its own output p")
+    assert done["skipped"] == ["p"] or set(before) <= set(stored(cluster, box, "p"))
+
+
+def test_a_seed_that_is_also_an_output_does_not_stop_a_refresh(
+    cluster: accrete.Cluster, box: str
+) -> None:
+    seed = ".decl banned(x: number) .input banned .output banned banned(0). "
+    cluster.query(seed + ALLOWED, box, save_as=box)
+    grow(cluster, box, e=20)
+
+    assert cluster.refresh(box)["skipped"] == []
+    assert stored(cluster, box, "p") == [(x,) for x in range(1, 21)]
 
 
 @pytest.mark.parametrize("program", [DECLARED, WITH_A_FACT])
