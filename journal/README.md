@@ -234,7 +234,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a node that kept pausing was let in again and again](bugs/pausing-node-is-readmitted.md) | fixed |
 | [Python dropped a frame's named index](bugs/python-drops-a-named-index.md) | fixed |
 | [a save forgot an input that it had made stale](bugs/save-forgets-an-input.md) | fixed |
-| [a refresh drops rows that its program would now read and keep](bugs/refresh-ignores-its-own-output.md) | open |
+| [a refresh dropped rows that its program would have read and kept](bugs/refresh-ignores-its-own-output.md) | fixed |
 | [the answer of a refresh ignored its order](bugs/refresh-answer-unsorted.md) | fixed |
 | [a refresh took a dropped `scale` for empty](bugs/refresh-without-scale.md) | fixed |
 | [in another language, a node did not know a refused connection](bugs/refusal-in-another-language.md) | fixed |

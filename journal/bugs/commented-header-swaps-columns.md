@@ -17,4 +17,6 @@ A tester of d16884d6 saw that `# 1:mass 2:id` went unchecked. Such numbers are n
 We tried taking "per" for a sign of a sentence, but it also names a period, so swapped columns then loaded in silence (`aShortWordMayBeAColumn`).
 A CSV's header was also refused below a comment with nearly the same names. A line with no number cannot be a row if a number is wanted, so it is now the header.
 
+**What remains.** Numbered names are not checked after a label, as in `# Columns: 1:mass 2:id`, between commas, or in quotes. A tester of the last fix found that, and no fix has been tried. `numberedNamesAfterALabelAreCheckedToo` is expected to fail.
+
 **Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`, and the two from `namesCannotBeARowOfNumbers` on.

@@ -12,6 +12,7 @@ An archive is likewise taken only for a query that ended at the time that it rec
 **Weighed and not built.** Comparing a record's versions with the data set's would reject a good record whenever the log's newest version belongs to a tag that a lost decision removed.
 
 **What remains.** A relation that was dropped between the two recoveries, from a data set that was still sought, is listed again if the record is then adopted.
+A tester also saw a second recovery adopt an outdated record from a node that had been stopped, and the newest one a second or two later. The end was right in both runs, but a query in between might read the older rows.
 
 **Cost.** One more stored field.
 

@@ -120,22 +120,21 @@ def test_a_save_does_not_await_its_own_output(cluster: accrete.Cluster, box: str
     assert stored(cluster, box, "p") == [(x,) for x in range(-1, 21)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/refresh-ignores-its-own-output.md"
-)
 @pytest.mark.parametrize("program", [COPY, DECLARED])
 def test_a_refresh_drops_no_rows_that_a_fresh_run_would_read(
     cluster: accrete.Cluster, box: str, program: str
 ) -> None:
     cluster.query(program + " .input p p(-1).", box, save_as=box)
-    before = stored(cluster, box, "p")
     if program == COPY:
         cluster.load(box, {"e": {"x": [20]}}, replace=True)
     else:
         grow(cluster, box, banned=3)
-    done = cluster.refresh(box)
 
-    assert done["skipped"] == ["p"] or set(before) <= set(stored(cluster, box, "p"))
+    assert_skips(cluster, box, "p", "its program now reads its own output p, so drop that")
+
+    cluster.drop(box, "p")
+    cluster.query(program + " .input p p(-1).", box, save_as=box, replace=True)
+    assert stale(cluster, box) == []
 
 
 def test_a_seed_that_is_also_an_output_does_not_stop_a_refresh(

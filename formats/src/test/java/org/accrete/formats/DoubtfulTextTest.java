@@ -132,6 +132,14 @@ class DoubtfulTextTest {
   }
 
   @Test
+  void numberedNamesAfterALabelAreCheckedToo() {
+    ExpectedFailure.of(
+        "commented-header-swaps-columns.md",
+        "nothing was thrown",
+        () -> text("# Columns: 1:mass 2:id\n1\t2\n", "id mass").fails("another order"));
+  }
+
+  @Test
   void numberedNamesInAnotherOrderAreRefused() throws IOException {
     text("# 1:mass 2:id\n1\t2\n", "id mass").fails("another order");
     text("# 1: mass 2: id\n1\t2\n", "id mass").fails("another order");

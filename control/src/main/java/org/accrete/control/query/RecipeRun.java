@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
@@ -78,6 +79,7 @@ final class RecipeRun {
     RecordedSnapshots inputs = bindInputs(compiled, request, state);
     requireSnapshots(compiled.program(), inputs.binding());
     List<Recipe.Lookup> lookups = RecipeLookups.of(request, compiled, inputs.binding().read());
+    requireNoLoss(compiled.program(), lookups);
     boolean isSame =
         request.program().equals(recipe().request().program())
             && lookups.equals(recipe().lookups());
@@ -122,6 +124,50 @@ final class RecipeRun {
         throw Refusal.failed("scale in data set " + input.dataset() + " has been dropped");
       }
     }
+  }
+
+  /**
+   * A program that looked for its own output in vain would now read it, and so keep its rows. Doing
+   * without it gives the same only if all of those rows are derived again.
+   */
+  private void requireNoLoss(Program program, List<Recipe.Lookup> lookups) {
+    for (Recipe.Lookup lookup : lookups) {
+      boolean isOwn =
+          lookup.dataset().equals(target.name())
+              && target
+                  .find(lookup.relation())
+                  .filter(stored -> stored.created() == recipe().version())
+                  .isPresent();
+      if (isOwn
+          && hasRules(program, lookup.relation())
+          && !(isMonotone(program) && recipe().inputs().stream().allMatch(this::hasLostNoRows))) {
+        throw Refusal.failed(
+            "its program now reads its own output %s, so drop that before you save it again"
+                .formatted(lookup.relation()));
+      }
+    }
+  }
+
+  /** A relation that has only facts gets the same rows in every run. */
+  private static boolean hasRules(Program program, String relation) {
+    return program.strata().stream()
+        .flatMap(stratum -> stratum.rules().stream())
+        .anyMatch(rule -> rule.head().relation().equals(relation) && !rule.body().isEmpty());
+  }
+
+  private static boolean isMonotone(Program program) {
+    return program.relations().stream().noneMatch(relation -> relation.mark().improves())
+        && program.strata().stream()
+            .flatMap(stratum -> stratum.rules().stream())
+            .filter(rule -> program.relation(rule.head().relation()).assertion().isEmpty())
+            .flatMap(rule -> rule.body().stream())
+            .noneMatch(
+                each -> each instanceof Literal.Negation || each instanceof Literal.Aggregate);
+  }
+
+  private boolean hasLostNoRows(Recipe.Input input) {
+    return named(input.dataset()).find(input.relation()).stream()
+        .allMatch(stored -> stored.created() <= input.version());
   }
 
   private boolean isDropped(Recipe.Input input) {
