@@ -160,6 +160,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [what the fixes since `7143d708` cost the three main queries](runs/cost-of-the-recovery-fixes.md) | a record |
 | [testers of `abf34d95` and of its fixes](runs/testers-of-abf34d95.md) | a record |
 | [testers of `d16884d6` and of its fixes](runs/testers-of-d16884d6.md) | a record |
+| [clients under 123 faults, after the fixes](runs/record-after-the-fixes.md) | a record |
 | [reproductions that can no longer set their case up](runs/older-reproductions.md) | a record |
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
