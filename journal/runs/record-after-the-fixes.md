@@ -1,6 +1,6 @@
 # A record of clients under 123 faults, after the fixes
 
-**No answer was wrong, and no acknowledged change was lost. One promise was broken, by [a known bug](../bugs/unreadable-page-ends-a-node.md).** A tester, a model that wrote none of the code, ran `RECORDED` on real processes.
+**No answer was wrong, and no acknowledged change was lost. One promise was broken, by [a known bug](../bugs/unreadable-page-ends-a-node.md).** A tester, a model that wrote none of the code, ran `c927ede6` on real processes.
 The only later change to the product is [which refreshes are skipped](../bugs/refresh-ignores-its-own-output.md).
 
 Five runs, with the seeds 701 to 705, recorded 25,433 requests and 344 acknowledged changes. The tester compared 774 answers with an independent model, two large ones with scipy, and 13 with runs that had no fault. In 101 queries there were 248 recoveries.
