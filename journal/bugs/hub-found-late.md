@@ -1,6 +1,6 @@
 # A large key was found to be a hub only after 15 seconds
 
-**Found by** the lead, who ran the case of [the lost slice](lost-seconds-omits-a-slice.md) again on `d16884d6`.
+**Found by** a developer, who ran the case of [the lost slice](lost-seconds-omits-a-slice.md) again on `d16884d6`.
 
 **How it showed.** A node was killed 25 seconds into a count of one halo's pairs. The query made 16 to 18 seconds of joins more than it needed, and `lost_seconds` was under 1, in three runs of three.
 
