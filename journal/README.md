@@ -99,6 +99,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) | Loads, components and losses at the density of the main job, and beyond it |
 | [the performance of 0.1.0](runs/performance-of-0.1.md) | What that release published for 8 and 200 machines, 1,000 nodes and DuckDB |
 | [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
+| [where the time goes at `4719ff91`](runs/where-the-time-goes-at-4719ff91.md) | The main job on 200 machines beside the hardware's limit: its phases, and what the machines waited for |
 | [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [aggregates and top-k](decisions/aggregates-and-top-k.md) | Best rows held by senders, sums beside their groups, merge joins and kept plans |
 | [the library, stage by stage](decisions/library-stage-by-stage.md), and [beside DuckDB](runs/library-beside-duckdb.md) | What a table and a row cost, eight mended plans, and the aims that are still missed |
