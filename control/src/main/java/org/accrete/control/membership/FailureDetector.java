@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
@@ -213,6 +215,22 @@ final class FailureDetector {
 
   boolean isSuspected(NodeId node) {
     return suspects.containsKey(node) || unasked.contains(node);
+  }
+
+  /** As {@link MembershipManager#silentMembers}. */
+  Set<NodeId> silentMembers() {
+    long now = clock.nanos();
+    return suspects.entrySet().stream()
+        .filter(each -> isLate(each.getValue(), now))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Accusers and bystanders are probed too, so a probe must have had time to be answered. */
+  private boolean isLate(Suspect suspect, long now) {
+    return suspect.refusedAt <= now
+        || (now - suspect.silentSince >= timings.suspicionNanos()
+            && now - suspect.probedSince >= timings.heartbeatNanos());
   }
 
   boolean wasHeardWithin(NodeId node, long agoNanos) {

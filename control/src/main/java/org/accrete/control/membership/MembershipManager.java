@@ -274,6 +274,15 @@ public final class MembershipManager {
         || (member.coordinator() && !context.consensus().voters().voting().contains(node));
   }
 
+  /**
+   * The live members that have answered nothing for a quarter of the failure timeout, nor the
+   * leader's own probe. Work that any node can do should go round them. Each leaves the set when it
+   * answers or is evicted. This costs a pass over the few suspects, and none over the members.
+   */
+  public Set<NodeId> silentMembers() {
+    return detector.silentMembers();
+  }
+
   /** As {@link SickNodes#sicknessOf}. */
   public Optional<Sickness> sicknessOf(Member member) {
     return sickNodes.sicknessOf(member);

@@ -61,6 +61,17 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aNodeIsSilentFromItsFirstUnansweredProbeUntilItAnswers() {
+    silent.add(Members.id(4));
+    accuse(1, 4);
+    assertEquals(Set.of(), detector.silentMembers());
+    run(100, () -> {});
+    assertEquals(silent, detector.silentMembers());
+    detector.heard(Members.id(4));
+    assertEquals(Set.of(), detector.silentMembers());
+  }
+
+  @Test
   void aLeaderThatWasPausedBlamesNobody() {
     accuse(1, 4);
     clock.advance(60_000);
