@@ -13,6 +13,7 @@ import org.accrete.control.gateway.Compactor;
 import org.accrete.control.gateway.DistinctRowCounter;
 import org.accrete.control.gateway.Gateway;
 import org.accrete.control.gateway.LeaderClient;
+import org.accrete.control.gateway.TimeSurvey;
 import org.accrete.control.health.HealthMonitor;
 import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
@@ -42,6 +43,7 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.Router;
 import org.accrete.core.table.RunLimits;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
@@ -71,6 +73,9 @@ public final class Node implements Network.Receiver {
   private final Storage storage;
   private final Router router;
   private final HeapBudget heap;
+  private final TimeMeter time;
+  private final TimeRecorder timeRecorder;
+  private final TimeSurvey timeSurvey;
   private final Engine engine;
   private final FusedEngine fusedEngine;
   private final PeerMonitor peerMonitor;
@@ -130,10 +135,15 @@ public final class Node implements Network.Receiver {
             disk,
             hardware,
             () -> mailbox.execute(() -> {}));
+    UsageMeter meter = new UsageMeter(totals);
+    time = new TimeMeter(self.workers(), scheduler::nanos, hardware::processorUse, totals);
+    timeRecorder =
+        new TimeRecorder(self.id(), time, meter, scheduler, settings.tuning().limits().heapBytes());
     Network watched =
         (to, traffic, frame) -> {
           peerMonitor.contacted(to);
           health.sent(to, traffic, frame.length);
+          timeRecorder.sent(to, traffic, frame.length);
           network.send(to, traffic, frame);
         };
     storage =
@@ -150,7 +160,6 @@ public final class Node implements Network.Receiver {
         new Router(
             self.id(), settings.tuning().routing(), watched, network::prepareLink, this::dispatch);
     heap = new HeapBudget(settings.tuning().limits().heapBytes());
-    UsageMeter meter = new UsageMeter(totals);
     engine =
         new Engine(
             self.id(),
@@ -164,7 +173,8 @@ public final class Node implements Network.Receiver {
             storage.checkpoints(),
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))),
-            meter);
+            meter,
+            time);
 
     storage.useRecipes(engine::recipeFor);
     fusedEngine =
@@ -217,11 +227,22 @@ public final class Node implements Network.Receiver {
             router,
             new UsageReporter(meter, scheduler, timings),
             compactor);
+    timeSurvey =
+        new TimeSurvey(
+            self.id(),
+            self.incarnation(),
+            timings.fanOut(),
+            timeRecorder.history(),
+            () -> treeNode.sharedState().state(),
+            network,
+            mailbox,
+            scheduler::nanos);
     service =
         new Gateway(
             leaderClient,
             new BlockUploader(leaderClient, scheduler, memory, storage, meter),
             new DistinctRowCounter(leaderClient, scheduler, memory, heap, storage),
+            timeSurvey,
             storage,
             dispatcher::manifest,
             dispatcher::policy,
@@ -281,6 +302,10 @@ public final class Node implements Network.Receiver {
 
   public Router router() {
     return router;
+  }
+
+  public TimeMeter time() {
+    return time;
   }
 
   public HeapBudget heap() {
@@ -379,6 +404,8 @@ public final class Node implements Network.Receiver {
                   coordinators.isCoordinator(self.id()) && consensus.caughtUp(),
                   lifecycle.leader().isPresent()));
       case ControlMessage.Here here -> rollCall.answered(from, here);
+      case ControlMessage.TimeQuestion question -> timeSurvey.asked(from, question);
+      case ControlMessage.TimeAnswer answer -> timeSurvey.answered(answer);
       case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));
       case ControlMessage.CallReply callReply -> leaderClient.onReply(from, callReply);
       case ControlMessage.Forwarded _ -> {} // The tree router has unwrapped it.
@@ -436,6 +463,8 @@ public final class Node implements Network.Receiver {
       treeNode.step();
       peerMonitor.step();
       rollCall.step();
+      timeRecorder.step();
+      timeSurvey.step();
       health.step(treeNode.sharedState().state().view());
       if (dispatcher.epoch().number() != epoch) {
         obstacle = Optional.empty();

@@ -21,6 +21,7 @@ import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -111,7 +112,8 @@ public final class Engine implements Network.Receiver {
       PartStorage parts,
       CheckpointStorage checkpoints,
       StageDecisions decisions,
-      UsageMeter meter) {
+      UsageMeter meter,
+      TimeMeter time) {
     this.self = self;
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
@@ -130,7 +132,8 @@ public final class Engine implements Network.Receiver {
             new SealQueue(memory.pager()::capacityBytes, workerCount),
             parts,
             checkpoints,
-            meter);
+            meter,
+            time);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(context, number, this::toWaves);

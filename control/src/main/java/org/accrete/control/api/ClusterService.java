@@ -11,6 +11,7 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.table.Part;
+import org.accrete.core.time.WorkPhases;
 import org.accrete.storage.download.PartLease;
 
 /**
@@ -169,6 +170,11 @@ public interface ClusterService {
   CompletableFuture<Profile> profile(long query);
 
   CompletableFuture<Timeline> timeline(long query);
+
+  CompletableFuture<WorkPhases> phases(long query);
+
+  /** Asks all nodes, or only one, where their time went in the phases of a query or a load. */
+  CompletableFuture<TimeAnswers> timeIn(WorkPhases work, Optional<NodeId> only);
 
   /** A query as it was submitted, whatever its state, without its blocks of facts. */
   CompletableFuture<QueryRequest> submission(long query);

@@ -31,6 +31,7 @@ import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Save;
+import org.accrete.control.api.TimeAnswers;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
@@ -44,6 +45,7 @@ import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
+import org.accrete.core.time.WorkPhases;
 import org.accrete.storage.Storage;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.manifest.Manifest;
@@ -55,6 +57,7 @@ public final class Gateway implements ClusterService {
   private final LeaderClient leaderClient;
   private final BlockUploader uploader;
   private final DistinctRowCounter rowCounter;
+  private final TimeSurvey survey;
   private final Storage storage;
   private final Supplier<Manifest> manifest;
   private final Supplier<Optional<ClusterPolicy>> policy;
@@ -66,6 +69,7 @@ public final class Gateway implements ClusterService {
       LeaderClient leaderClient,
       BlockUploader uploader,
       DistinctRowCounter rowCounter,
+      TimeSurvey survey,
       Storage storage,
       Supplier<Manifest> manifest,
       Supplier<Optional<ClusterPolicy>> policy,
@@ -74,6 +78,7 @@ public final class Gateway implements ClusterService {
     this.leaderClient = leaderClient;
     this.uploader = uploader;
     this.rowCounter = rowCounter;
+    this.survey = survey;
     this.storage = storage;
     this.manifest = manifest;
     this.policy = policy;
@@ -85,6 +90,7 @@ public final class Gateway implements ClusterService {
     leaderClient = shared.leaderClient;
     uploader = shared.uploader;
     rowCounter = shared.rowCounter;
+    survey = shared.survey;
     storage = shared.storage;
     manifest = shared.manifest;
     policy = shared.policy;
@@ -381,6 +387,17 @@ public final class Gateway implements ClusterService {
         new LeaderRequest.FindProfile(query),
         LeaderReply.RuleCosts.class,
         LeaderReply.RuleCosts::profile);
+  }
+
+  @Override
+  public CompletableFuture<WorkPhases> phases(long query) {
+    return ask(
+        new LeaderRequest.FindPhases(query), LeaderReply.Phases.class, LeaderReply.Phases::work);
+  }
+
+  @Override
+  public CompletableFuture<TimeAnswers> timeIn(WorkPhases work, Optional<NodeId> only) {
+    return survey.take(work, only);
   }
 
   @Override

@@ -382,6 +382,7 @@ public final class Leader {
       case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
       case LeaderRequest.FindSubmission r -> DeferredReply.of(queries.request(r.query()));
       case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));
+      case LeaderRequest.FindPhases r -> DeferredReply.of(queries.phases(r.query()));
       case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
       case LeaderRequest.FindDate _ ->
           date.whenKnown(millis -> DeferredReply.of(new LeaderReply.WallTime(millis)));

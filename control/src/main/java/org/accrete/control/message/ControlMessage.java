@@ -7,6 +7,8 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.time.NodeTime;
+import org.accrete.core.time.WorkPhases;
 
 /** One frame of control traffic. */
 public sealed interface ControlMessage {
@@ -92,6 +94,18 @@ public sealed interface ControlMessage {
 
   /** The answer to a {@link WhoIsThere}. */
   record Here(boolean votes, boolean leads) implements ControlMessage {}
+
+  /**
+   * Asks where a node's time went.
+   *
+   * @param passTo further nodes to ask, whose answers go back the same way
+   */
+  record TimeQuestion(long id, NodeId asker, WorkPhases work, List<NodeId> passTo)
+      implements ControlMessage {}
+
+  /** One node's time in each phase of the {@link TimeQuestion} that gave this age. */
+  record TimeAnswer(long id, NodeId asker, NodeId node, long ageMillis, List<NodeTime> times)
+      implements ControlMessage {}
 
   /** Carries a message about a node's speed. */
   record Health(HealthMessage message) implements ControlMessage {}

@@ -21,6 +21,7 @@ import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.time.WorkPhases;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
@@ -97,6 +98,8 @@ public sealed interface LeaderReply {
   record BackupBegun(BackupFacts facts) implements LeaderReply {}
 
   record RuleCosts(Profile profile) implements LeaderReply {}
+
+  record Phases(WorkPhases work) implements LeaderReply {}
 
   record Samples(Timeline timeline) implements LeaderReply {}
 

@@ -138,6 +138,8 @@ public sealed interface LeaderRequest {
 
   record FindProfile(long query) implements AboutQuery {}
 
+  record FindPhases(long query) implements AboutQuery {}
+
   record FindTimeline(long query) implements AboutQuery {}
 
   record FindDate() implements LeaderRequest {}

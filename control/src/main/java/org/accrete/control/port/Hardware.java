@@ -1,6 +1,7 @@
 package org.accrete.control.port;
 
 import java.util.concurrent.CompletableFuture;
+import org.accrete.core.time.ProcessorUse;
 
 /** The seam to what a node can measure of its processors and its disk. It never blocks. */
 public interface Hardware {
@@ -23,6 +24,12 @@ public interface Hardware {
       long busyNanos, long bytes, long pagedBytes, long oldestCallNanos, long largestCallBytes) {}
 
   ProcessorTime processorTime();
+
+  /** Where the processors' time has gone. Calls come from one thread at a time. */
+  default ProcessorUse processorUse() {
+    ProcessorTime time = processorTime();
+    return ProcessorUse.ofComputing(time.wantedNanos(), time.usedNanos());
+  }
 
   /** For how long no thread of the process has run, in pauses that a person would notice. */
   long pausedNanos();

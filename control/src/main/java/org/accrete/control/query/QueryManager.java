@@ -313,6 +313,13 @@ public final class QueryManager implements ClusteringQueries {
         SharedPrograms.profileOf(statusReporter.history(submission(query).query()), state));
   }
 
+  public LeaderReply phases(long query) {
+    SubmissionEntry submission = submission(query);
+    double ageSeconds =
+        statusReporter.history(query).secondsBetween(submission.atMillis(), workingState.millis());
+    return new LeaderReply.Phases(QueryPhases.of(statusReporter.of(submission, true), ageSeconds));
+  }
+
   public LeaderReply timeline(long query) {
     Optional<Timeline> live =
         queryScheduler.find(submission(query).query()).map(historyRecorder::timeline);

@@ -135,6 +135,7 @@ class RequestDefectsTest {
           new LeaderRequest.CheckResult(ended, Optional.empty()),
           new LeaderRequest.FindProfile(ended),
           new LeaderRequest.FindTimeline(running),
+          new LeaderRequest.FindPhases(running),
           new LeaderRequest.FindDate(),
           new LeaderRequest.FindPolicy(),
           new LeaderRequest.ChangePolicy(OPERATOR, PolicyChange.ofNewToken(7)),

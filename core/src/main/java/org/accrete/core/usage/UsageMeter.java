@@ -33,6 +33,7 @@ public final class UsageMeter {
   private final Map<Long, Account> accounts = new ConcurrentHashMap<>();
   private List<Long> stages = List.of();
   private List<Long> loads = List.of();
+  private volatile List<Long> runningIds = List.of();
   private ResourceUsage lastTotals = ResourceUsage.NONE;
 
   /** {@code totals} gives what the process has used since it started. */
@@ -52,8 +53,14 @@ public final class UsageMeter {
     loads = runningLoads;
     Set<Long> running = new HashSet<>(stages);
     running.addAll(loads);
+    runningIds = running.stream().sorted().toList();
     accounts.keySet().retainAll(running);
     running.forEach(id -> accounts.computeIfAbsent(id, _ -> new Account()));
+  }
+
+  /** The ids of the running stages and loads. */
+  public List<Long> running() {
+    return runningIds;
   }
 
   /** Says that a thread has spent so long on a stage or a load. It takes no lock. */

@@ -335,6 +335,15 @@ public final class OwnedPartition implements AutoCloseable {
     return awaitsSealing() && awaitsCheckpoints && checkpointSender.isUnprotected();
   }
 
+  public boolean sealAwaitsCheckpoints() {
+    return awaitsSealing() && awaitsCheckpoints;
+  }
+
+  /** Whether its seal has begun, and some part of it is not yet durable. */
+  public boolean isSealUnfinished() {
+    return sealer.job().filter(job -> !job.isDurable()).isPresent();
+  }
+
   /** See {@link PartitionSealer#reopenForWaitingRows}. */
   public boolean reopenForWaitingRows() {
     return sealer.reopenForWaitingRows();

@@ -6,6 +6,7 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
@@ -23,4 +24,5 @@ public record WorkerContext(
     SealQueue sealQueue,
     PartStorage parts,
     CheckpointStorage checkpoints,
-    UsageMeter meter) {}
+    UsageMeter meter,
+    TimeMeter time) {}

@@ -135,6 +135,16 @@ public final class Outbox implements RowSender, AutoCloseable {
     return mayRelay() && isOpen(relayLevel) && isOpen(level);
   }
 
+  /** Whether any level is closed, so that some rows must wait for their receivers. */
+  public boolean lacksCredit() {
+    for (int level = 0; level <= relayLevel; level++) {
+      if (!isOpen(level)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public boolean mayRelay() {
     return isOpen(0);
   }

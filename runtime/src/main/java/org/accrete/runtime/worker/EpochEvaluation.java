@@ -13,6 +13,8 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.Part;
+import org.accrete.core.time.Tally;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -93,6 +95,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
+  private final TimeMeter time;
 
   private final FlushPolicy flushPolicy;
   private final ReplayProgress replay;
@@ -130,6 +133,7 @@ final class EpochEvaluation implements AutoCloseable {
     this.scratch = scratch;
 
     this.counters = counters;
+    time = context.time();
     heap = assignment.heap;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     RuntimeLimits limits =
@@ -204,8 +208,10 @@ final class EpochEvaluation implements AutoCloseable {
             limits.vectorRows(),
             orderedChannels,
             this::unpack,
-            (first, columns, count) ->
-                byNumber[first.partition()].merge(first.channel(), columns, count));
+            (first, columns, count) -> {
+              countVector(count);
+              byNumber[first.partition()].merge(first.channel(), columns, count);
+            });
     this.replay = replay;
     ranUntilNanos = context.scheduler().nanos();
     steppedNanos = ranUntilNanos;
@@ -275,6 +281,10 @@ final class EpochEvaluation implements AutoCloseable {
       stepsUntilMerge = mergesInPasses && deltaScheduler.wastesNothing() ? STEPS_PER_PASS : 0;
     }
     return 0;
+  }
+
+  boolean lacksCredit() {
+    return outbox.lacksCredit();
   }
 
   boolean holdsRows() {
@@ -358,6 +368,7 @@ final class EpochEvaluation implements AutoCloseable {
           continue;
         } else if (reader.batch == null) {
           reader.batch = batch;
+          countVector(batch.rows());
           reader.chain.start(unpack(batch), batch.rows(), partition);
         }
         work += reader.chain.run(batch.generation(), budgetRows - work);
@@ -382,6 +393,11 @@ final class EpochEvaluation implements AutoCloseable {
     reader.chain.abandon();
     reader.batch = null;
     return appendToBacklog(batch);
+  }
+
+  private void countVector(int rows) {
+    time.add(Tally.VECTORS, 1);
+    time.add(Tally.VECTOR_ROWS, rows);
   }
 
   private Partition destination(Batch batch) {

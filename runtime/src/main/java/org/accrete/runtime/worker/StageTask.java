@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.MemoryPool;
+import org.accrete.core.time.Activity;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -62,6 +63,7 @@ final class StageTask implements AutoCloseable {
   private List<Integer> assigned;
   private Set<OwnedPartition> evaluated = Set.of();
   private boolean charged;
+  private boolean pausedForCheckpoint;
   private @Nullable List<Rewind> rewinding;
   private @Nullable EpochEvaluation evaluation;
   private @Nullable StageFailure failure;
@@ -132,6 +134,28 @@ final class StageTask implements AutoCloseable {
 
   boolean holdsRows() {
     return evaluation != null && evaluation.holdsRows();
+  }
+
+  /** Why the last step found nothing to do. */
+  Activity causeOfWaiting() {
+    if (failure != null || assignment.order.suspended()) {
+      return Activity.WAITING_FOR_WORK;
+    } else if (evaluation == null) {
+      return partitions.size() < assigned.size()
+          ? Activity.WAITING_FOR_INPUT
+          : Activity.WAITING_FOR_RECOVERY;
+    }
+    for (OwnedPartition owned : partitions.values()) {
+      if (owned.sealAwaitsCheckpoints()) {
+        return Activity.WAITING_FOR_CHECKPOINT;
+      } else if (owned.isSealUnfinished()) {
+        return Activity.WAITING_FOR_COPY;
+      }
+    }
+    if (pausedForCheckpoint) {
+      return Activity.WAITING_FOR_CHECKPOINT;
+    }
+    return evaluation.lacksCredit() ? Activity.WAITING_FOR_CREDIT : Activity.WAITING_FOR_WORK;
   }
 
   int step(int budgetRows) {
@@ -265,6 +289,7 @@ final class StageTask implements AutoCloseable {
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
     work += current.step(budgetRows, !lagging && !assignment.order.suspended(), nowNanos);
+    pausedForCheckpoint = lagging;
     counters.copying.note(copyingWork, work, waitsForCopy);
     assignment.heap.check();
     return work;

@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.time.Activity;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.SharedCredit;
@@ -66,6 +68,7 @@ public final class Worker implements Agent {
   private final int number;
   private final Consumer<Echo> echoes;
   private final LongQueryThrottle throttle;
+  private final TimeMeter.Waiter waiter;
   private final ByteSink buffer = new ByteSink();
   private final SharedCredit sharedCredit = new SharedCredit();
 
@@ -86,6 +89,7 @@ public final class Worker implements Agent {
     this.number = number;
     this.echoes = echoes;
     throttle = new LongQueryThrottle(context.limits());
+    waiter = context.time().waiter();
   }
 
   /** Takes the assignments of all the stages that should be running, by stage. */
@@ -144,7 +148,17 @@ public final class Worker implements Agent {
       message.run();
     }
     adoptLatest();
-    return work + runNextTask();
+    int evaluated = runNextTask();
+    waiter.waitsFor(evaluated > 0 ? Activity.WAITING_FOR_WORK : causeOfWaiting());
+    return work + evaluated;
+  }
+
+  private Activity causeOfWaiting() {
+    Activity cause = Activity.WAITING_FOR_WORK;
+    for (int i = 0; i < tasks.size() && cause == Activity.WAITING_FOR_WORK; i++) {
+      cause = tasks.get(i).task.causeOfWaiting();
+    }
+    return cause;
   }
 
   @Override

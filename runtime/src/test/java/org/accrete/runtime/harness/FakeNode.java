@@ -23,6 +23,8 @@ import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
+import org.accrete.core.time.ProcessorUse;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.Engine;
@@ -37,6 +39,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
 
   final NodeId id;
   final Engine engine;
+  final TimeMeter time;
   final FakeMemory memory = new FakeMemory();
   final FakeCheckpointStorage disk;
 
@@ -53,6 +56,9 @@ final class FakeNode implements Scheduler, Network, PartStorage {
     this.id = id;
     this.disk = disk;
     this.cluster = cluster;
+    time =
+        new TimeMeter(
+            workers, this::nanos, () -> ProcessorUse.ofComputing(0, 0), () -> ResourceUsage.NONE);
     engine =
         new Engine(
             id,
@@ -65,7 +71,8 @@ final class FakeNode implements Scheduler, Network, PartStorage {
             this,
             disk,
             cluster.coordinators,
-            new UsageMeter(() -> ResourceUsage.NONE));
+            new UsageMeter(() -> ResourceUsage.NONE),
+            time);
   }
 
   /** The label of all that is lost if the node crashes. */

@@ -3,12 +3,16 @@ package org.accrete.server.process;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.control.port.Hardware;
+import org.accrete.core.time.Activity;
+import org.accrete.core.time.ProcessorUse;
 
 /** What this process can measure of its real processors and disk. */
 public final class MachineHardware implements Hardware {
@@ -35,6 +39,8 @@ public final class MachineHardware implements Hardware {
   private final ThreadScheduler threads;
   private final MeteredDisk disk;
   private final PageWaits pageWaits = new PageWaits();
+  private final ThreadTimes threadTimes = new ThreadTimes();
+  private final SystemIdleTime idleTime = new SystemIdleTime(Path.of("/proc"));
   private final int workers;
   private Sample last = new Sample(System.nanoTime(), 0, 0, 0);
   private long usedNanos;
@@ -71,6 +77,22 @@ public final class MachineHardware implements Hardware {
     usedNanos += (long) (gotNanos * clockRate());
     last = now;
     return new ProcessorTime(now.wanted(), usedNanos);
+  }
+
+  @Override
+  public ProcessorUse processorUse() {
+    threadTimes.update();
+    Optional<SystemIdleTime.Totals> idle = idleTime.read();
+    return new ProcessorUse(
+        idle.map(SystemIdleTime.Totals::processors).orElse(workers),
+        system.getProcessCpuTime(),
+        threadTimes.nanos(Activity.COMPUTING),
+        threadTimes.nanos(Activity.SENDING),
+        threadTimes.nanos(Activity.DISK),
+        threads.wantedForComputingNanos(),
+        disk.busyNanos(),
+        idle.map(SystemIdleTime.Totals::ioWaitNanos).orElse(0L),
+        idle.stream().mapToLong(SystemIdleTime.Totals::idleNanos).findAny());
   }
 
   /** Any thread's call shows that the process is running. */

@@ -31,6 +31,11 @@ public final class MeteredDisk implements Disk {
     return activity(disk.pagedBytes());
   }
 
+  /** For how long at least one call has been under way. */
+  long busyNanos() {
+    return activity(0).busyNanos();
+  }
+
   private synchronized DiskActivity activity(long pagedBytes) {
     long now = System.nanoTime();
     return new DiskActivity(

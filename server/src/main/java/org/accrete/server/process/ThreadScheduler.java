@@ -30,6 +30,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("watchdog").daemon().factory());
   private final BusyMeter workerLoad = new BusyMeter(this::meanIdleNanosOfWorkers, nanos());
+  private final TaskTime computingTime = new TaskTime();
   private boolean running;
   private volatile boolean closed;
 
@@ -98,6 +99,15 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         .toList();
   }
 
+  /** For how long the workers and the computing pool have had work in hand, in all. */
+  synchronized long wantedForComputingNanos() {
+    return computingTime.nanos()
+        + agents.stream()
+            .filter(each -> running && each.agent() instanceof Worker)
+            .mapToLong(AgentThread::wantedNanos)
+            .sum();
+  }
+
   private long meanIdleNanosOfWorkers() {
     return (long)
         agents.stream()
@@ -109,7 +119,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public void compute(Runnable task) {
-    computing.execute(task);
+    computing.execute(() -> computingTime.run(task));
   }
 
   @Override
