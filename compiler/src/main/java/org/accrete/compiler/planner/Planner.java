@@ -114,10 +114,17 @@ public final class Planner {
 
   private static Map<String, Table> answers(Program program, PlanningContext context) {
     Map<String, Table> tables = new LinkedHashMap<>();
+    answerNames(program).forEach((relation, name) -> tables.put(relation, context.table(name)));
+    return tables;
+  }
+
+  /** By relation, the name under which its answer is sealed, unless the query saves it. */
+  public static Map<String, String> answerNames(Program program) {
+    Map<String, String> names = new LinkedHashMap<>();
     program.relations().stream()
         .filter(each -> each.isRequired() && each.assertion().isEmpty())
-        .forEach(each -> tables.put(each.name(), context.table(SortPlanner.answerOf(each))));
-    return tables;
+        .forEach(each -> names.put(each.name(), SortPlanner.answerOf(each)));
+    return names;
   }
 
   /**

@@ -3,18 +3,22 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.accrete.compiler.planner.Planner;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
 import org.accrete.core.table.Part;
 
 /**
@@ -55,6 +59,7 @@ final class CopyPolicy {
 
   /** Only a stage without recursion can be run again for some partitions alone. */
   void started(ActiveQuery run, RunningStage stage) {
+    markAnswers(run, stage);
     StagePlan plan = stage.plan();
     List<Long> tables =
         IntStream.range(0, plan.stores().size())
@@ -74,6 +79,28 @@ final class CopyPolicy {
         && state.bytesOf(stage) < 4 * WorkingState.SMALL_BYTES
         && !hasManyRecoveries(stage)) {
       workingState.put(UncopiedStage.of(stage, tables));
+    }
+  }
+
+  /** So that the cold replicas get each part of a large answer while the others are sealed. */
+  private void markAnswers(ActiveQuery run, RunningStage stage) {
+    long rows = stage.plan().inputs().stream().mapToLong(each -> each.statistics().rows()).sum();
+    if (rows <= Math.min(FEW_ROWS, context.thresholds().largeRows())
+        || run.submission.isClustering()
+        || run.submission.saving().isPresent()) {
+      return;
+    }
+    Set<String> answers =
+        Set.copyOf(Planner.answerNames(run.compiled.resultNow().program()).values());
+    List<Store> stores = stage.plan().stores();
+    for (int store = 0; store < stores.size(); store++) {
+      if (stores
+          .get(store)
+          .seal()
+          .filter(seal -> seal.role() instanceof Seal.Output && answers.contains(seal.name()))
+          .isPresent()) {
+        workingState.put(new IrreplaceableTable(stage.id() + store));
+      }
     }
   }
 

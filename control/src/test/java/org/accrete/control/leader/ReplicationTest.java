@@ -43,6 +43,18 @@ class ReplicationTest extends QueryScenario {
   }
 
   @Test
+  void aLargeAnswerIsIrreplaceableFromItsFirstPartUntilItsQueryIsCancelled() {
+    long query = submit(ADA, request(REACH));
+    RunningStage stage = outputStage(query);
+
+    assertEquals(1, stage.openTables().filter(cluster.state()::isIrreplaceable).count());
+
+    cluster.send(new LeaderRequest.Cancel(ADA, query));
+    cluster.pass(1_000);
+    assertEquals(storedTables(), irreplaceableTables());
+  }
+
+  @Test
   void aLoadsTableIsIrreplaceableFromItsFirstPartUntilTheLoadIsAborted() {
     long load = cluster.beginLoad("more", false);
     cluster.putBlock(load, 0, 1);
