@@ -3,12 +3,9 @@ package org.accrete.benchmarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.accrete.benchmarks.TimedRun.Phase;
@@ -23,7 +20,6 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.core.query.QueryState;
-import org.accrete.workloads.direct.OutputDigest;
 
 /** Accrete's runs of one workload. Every first run gets data that has just been loaded. */
 final class AccreteTrial {
@@ -204,20 +200,13 @@ final class AccreteTrial {
       return instance.unfinished(
           TimedRun.ACCRETE, phase, status.seconds(), status.reason() + " " + note);
     }
-    Map<String, OutputDigest> answers = new TreeMap<>();
-    status
-        .outputs()
-        .forEach((relation, output) ->
-            answers.put(
-                relation,
-                new OutputDigest(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
     return instance.judge(
         TimedRun.ACCRETE,
         phase,
         status.seconds(),
         status.tuplesJoined(),
         RowCost.of(status, rows),
-        answers,
+        Workload.answer(status),
         note);
   }
 

@@ -14,6 +14,10 @@ import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
 import org.accrete.benchmarks.contention.ScenarioContext;
 import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
+import org.accrete.benchmarks.series.LimitsCommand;
+import org.accrete.benchmarks.series.MachineCommand;
+import org.accrete.benchmarks.series.ReportCommand;
+import org.accrete.benchmarks.series.SeriesCommand;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.CommandFailure;
@@ -32,6 +36,12 @@ import picocli.CommandLine.Mixin;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     usageHelpWidth = 100,
+    subcommands = {
+      LimitsCommand.class,
+      MachineCommand.class,
+      SeriesCommand.class,
+      ReportCommand.class
+    },
     description =
         "Times queries from submission to a durable answer, with and without a machine lost"
             + " between 20%% and 90%% of the way, and checks every answer.",
@@ -63,7 +73,7 @@ public final class Benchmark implements Callable<Integer> {
     System.exit(run(System.out, System.err, arguments));
   }
 
-  static int run(PrintStream out, PrintStream err, String... arguments) {
+  public static int run(PrintStream out, PrintStream err, String... arguments) {
     Benchmark benchmark = new Benchmark(out, err);
     return new CommandLine(benchmark)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -101,7 +111,7 @@ public final class Benchmark implements Callable<Integer> {
         for (ContentionScenario scenario : options.scenarios) {
           scenario.run(
               new ScenarioContext(
-                  testbed, options.rows, options.repeats, losing, options.programs));
+                  testbed, options.rows, options.seed, options.repeats, losing, options.programs));
         }
         return 0;
       }
@@ -134,14 +144,7 @@ public final class Benchmark implements Callable<Integer> {
 
   private void print(KnownAnswers answers, Terminal terminal) throws IOException {
     for (Workload workload : options.workloads) {
-      Map<String, OutputDigest> outputs =
-          answers
-              .of(workload, spec(workload))
-              .orElseThrow(() ->
-                  CommandFailure.badInput(
-                      "the generator of "
-                          + workload
-                          + " does not know its answer. Leave it out of --workloads."));
+      Map<String, OutputDigest> outputs = answers.require(workload, spec(workload));
       terminal.result(
           Map.of("workload", workload.toString(), "outputs", outputs),
           workload + ": " + new TreeMap<>(outputs));
@@ -190,7 +193,7 @@ public final class Benchmark implements Callable<Integer> {
     return setting;
   }
 
-  private Terminal terminal() {
+  public Terminal terminal() {
     return new Terminal(out, err, options.json, false);
   }
 }

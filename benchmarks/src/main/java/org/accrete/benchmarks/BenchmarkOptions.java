@@ -55,7 +55,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--programs",
       paramLabel = "PATTERN",
-      description = "For --optimiser, --library and the scenario sick: only those that match.")
+      description = "For --optimiser, --library and some scenarios: only those that match.")
   String programs = ".*";
 
   @Option(

@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.api.Json;
 import org.accrete.workloads.ConstructedAnswers;
 import org.accrete.workloads.GeneratorSpec;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The generators' own answers. The largest take minutes, so a folder can keep them, and they can be
  * worked out before a cluster starts. Nothing that Accrete has answered is ever kept there.
  */
-record KnownAnswers(@Nullable Path folder) {
+public record KnownAnswers(@Nullable Path folder) {
   record Saved(Map<String, OutputDigest> outputs) {}
 
   /** By output relation; nothing if the generator does not know this workload's answer. */
@@ -35,6 +36,15 @@ record KnownAnswers(@Nullable Path folder) {
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
     return answer;
+  }
+
+  /** As {@link #of}, but a workload with no known answer is refused. */
+  public Map<String, OutputDigest> require(Workload workload, GeneratorSpec spec)
+      throws IOException {
+    return of(workload, spec)
+        .orElseThrow(() ->
+            CommandFailure.badInput(
+                "the generator of " + workload + " does not know its answer. Leave it out."));
   }
 
   private static String fileName(Workload workload, GeneratorSpec spec) {

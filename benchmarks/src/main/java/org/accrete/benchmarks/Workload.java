@@ -4,20 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryStatus;
 import org.accrete.server.library.RuleLibrary;
 import org.accrete.workloads.GeneratorKind;
 import org.accrete.workloads.GeneratorOption;
 import org.accrete.workloads.GeneratorSpec;
 import org.accrete.workloads.direct.DirectSolver;
+import org.accrete.workloads.direct.OutputDigest;
 
 /** A program, and the kind of data that it is timed on. */
-enum Workload {
+public enum Workload {
   LINEAGE(DirectSolver.LINEAGE, GeneratorKind.UNIVERSE, 1),
   DEEP_COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.DEEP_FOREST, 1),
   DEEP_PATHS(DirectSolver.SHORTEST_PATHS, GeneratorKind.DEEP_FOREST, 1),
@@ -35,7 +38,7 @@ enum Workload {
   POINTS_TO(DirectSolver.POINTS_TO, GeneratorKind.POINTERS, 10);
 
   final DirectSolver solver;
-  final GeneratorKind kind;
+  public final GeneratorKind kind;
 
   /** Programs whose answers dwarf their input get this many times fewer rows. */
   private final int shrinkage;
@@ -47,7 +50,7 @@ enum Workload {
   }
 
   /** Takes those of the options that its generator has. */
-  GeneratorSpec spec(long seed, long rows, Map<String, String> options) {
+  public GeneratorSpec spec(long seed, long rows, Map<String, String> options) {
     Map<String, String> own = new TreeMap<>(options);
     own.keySet().retainAll(kind.options().stream().map(GeneratorOption::name).toList());
     return new GeneratorSpec(kind.label(), seed, Math.ceilDiv(rows, shrinkage), own);
@@ -58,12 +61,24 @@ enum Workload {
   }
 
   /** The examples are the very programs that users run by name. */
-  ProgramText program() throws IOException {
+  public ProgramText program() throws IOException {
     Optional<ProgramText> example = RuleLibrary.find(programName());
     String file = programName() + ".dl";
     return example.isPresent()
         ? example.get()
         : new ProgramText(file, resource("programs/" + file));
+  }
+
+  /** The rows and digest of each output of a complete query. */
+  public static Map<String, OutputDigest> answer(QueryStatus status) {
+    Map<String, OutputDigest> answers = new TreeMap<>();
+    status
+        .outputs()
+        .forEach((relation, output) ->
+            answers.put(
+                relation,
+                new OutputDigest(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
+    return answers;
   }
 
   @Override

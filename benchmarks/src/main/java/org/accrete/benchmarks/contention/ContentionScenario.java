@@ -14,6 +14,7 @@ public enum ContentionScenario {
   REFRESH,
   CRASHES,
   SICK,
+  NOISY,
   NO_FAULT;
 
   public void run(ScenarioContext context) throws IOException, InterruptedException {
@@ -26,6 +27,7 @@ public enum ContentionScenario {
       case REFRESH -> new RefreshScenario(context).run();
       case CRASHES -> new CrashScenario(context).run();
       case SICK -> new SickNodeScenario(context).run();
+      case NOISY -> new NoisyScenario(context).run();
       case NO_FAULT -> new FaultFreeScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();
     }

@@ -1,14 +1,11 @@
 package org.accrete.benchmarks.contention;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import org.accrete.benchmarks.ProcessSignals;
 import org.accrete.client.api.ClusterStatus.Member;
 
 /** The ways to make a node of this machine sick, given what bin/lib/sick-machines.sh sets up. */
@@ -21,9 +18,6 @@ enum MachineFault {
   HUNG_READS,
   SLOW_DISK,
   SLOW_LINK;
-
-  private static final int SIGCONT = 18;
-  private static final int SIGSTOP = 19;
 
   /** A tenth of a gigabit. */
   private static final String SLOW_LINK_RATE = "100mbit";
@@ -59,7 +53,7 @@ enum MachineFault {
 
   /** Silences the node without closing its connections. */
   static void pause(Member node) {
-    signal(node, SIGSTOP);
+    ProcessSignals.stop(node.pid());
   }
 
   /** The node runs for a tenth of the time. */
@@ -72,11 +66,11 @@ enum MachineFault {
                 while (true) {
                   pause(node);
                   Thread.sleep(pause);
-                  signal(node, SIGCONT);
+                  ProcessSignals.resume(node.pid());
                   Thread.sleep(pause.dividedBy(9));
                 }
               } catch (InterruptedException cured) {
-                signal(node, SIGCONT);
+                ProcessSignals.resume(node.pid());
               }
             });
     return () -> {
@@ -99,19 +93,6 @@ enum MachineFault {
   private static void tc(String arguments) throws IOException, InterruptedException {
     if (new ProcessBuilder(("tc " + arguments).split(" ")).inheritIO().start().waitFor() != 0) {
       throw new IOException("`tc " + arguments + "` failed");
-    }
-  }
-
-  /** The command {@code kill} would take longer than the shortest pauses. */
-  @SuppressWarnings("restricted")
-  private static void signal(Member node, int signal) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      linker
-          .downcallHandle(FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT))
-          .invokeExact(linker.defaultLookup().findOrThrow("kill"), (int) node.pid(), signal);
-    } catch (Throwable impossible) {
-      throw new IllegalStateException(impossible);
     }
   }
 

@@ -20,7 +20,7 @@ import org.accrete.core.rows.RowSource;
 
 /** What every scenario needs: a cluster, a size, and somewhere to write. */
 public record ScenarioContext(
-    BenchmarkCluster testbed, long rows, int repeats, boolean losing, String cases) {
+    BenchmarkCluster testbed, long rows, long seed, int repeats, boolean losing, String cases) {
   /** Whether the command line asks for this case of a scenario. */
   boolean includes(String name) {
     return Pattern.compile(cases).matcher(name).find();

@@ -1,0 +1,40 @@
+package org.accrete.benchmarks.series;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.accrete.cli.command.ClusterLocation;
+import org.accrete.client.Client;
+import org.accrete.client.HttpTransport;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.Tls;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that lead to a running cluster. */
+final class ClusterAccess {
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR-or-ADDRESSES",
+      description = "The HOST:PORT of some nodes, with commas between them.")
+  private @Nullable String cluster;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "The folder that `accrete init` made. Default: as for `accrete`.")
+  private @Nullable Path credentials;
+
+  Client connect() throws IOException {
+    ClusterLocation where = ClusterLocation.of(cluster);
+    if (credentials == null) {
+      return where.connect();
+    }
+    Credentials given = new Credentials(credentials);
+    HttpTransport transport =
+        new HttpTransport(
+            given.operatorToken(),
+            where.tls() ? Optional.of(Tls.forClient(given.certificate())) : Optional.empty());
+    return new Client(transport, where.addresses(), Client.DEFAULT_TIMEOUT);
+  }
+}
