@@ -1,5 +1,7 @@
 package org.accrete.formats;
 
+import static java.util.stream.Collectors.joining;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
@@ -72,6 +75,8 @@ public final class DefaultColumn {
           || (layout.hasLast() && directive.option("nan").equals(DeclaredColumn.SKIP))) {
         read = discardingLast(directive);
       }
+    } else if (directive.option("columns").isEmpty()) {
+      files.forEach(file -> refuseEmptyLast(file, directive));
     }
     return cut.apply(read).stream()
         .map(split ->
@@ -82,6 +87,27 @@ public final class DefaultColumn {
               return new RowBlock(schema.types(), columns, block.rows(), block.symbols());
             }))
         .toList();
+  }
+
+  /** A column whose values are all missing is not a column too few. */
+  private static void refuseEmptyLast(Path file, FileDirective directive) {
+    boolean mayFill =
+        directive.flag(UNREAD, false) || directive.option("nan").equals(directive.option(OPTION));
+    List<String> columns = directive.schema().columns();
+    String others =
+        IntStream.range(0, columns.size() - 1).mapToObj(Integer::toString).collect(joining(":"));
+    FileFormat.ofInput(file, directive)
+        .signOfLastColumn(file, directive)
+        .filter(_ -> !mayFill)
+        .ifPresent(sign -> {
+          throw new InputError(
+              file.toString(),
+              "it has no values for %s, but %s, so they may be missing"
+                  .formatted(columns.getLast(), sign),
+              "Write the file again with those values. If it has no such column, give the .input"
+                  + " columns=\"%s\", and each row gets %s."
+                      .formatted(others, directive.option(OPTION).orElseThrow()));
+        });
   }
 
   private static FileDirective withoutLast(FileDirective directive) {

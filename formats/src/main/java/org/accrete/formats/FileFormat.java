@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.hdf5.EmptyChunks;
 import org.accrete.formats.hdf5.Hdf5Splits;
 import org.accrete.formats.hdf5.TreeFormatPreset;
 import org.accrete.formats.parquet.ParquetSplits;
@@ -77,6 +79,12 @@ enum FileFormat {
         .orElseGet(() -> new ColumnNames(file, ParquetSplits.columnNames(file)));
   }
 
+  /** Why a file that has no values for the directive's last column may still have that column. */
+  Optional<String> signOfLastColumn(Path file, FileDirective directive) {
+    return dialect(directive)
+        .flatMap(dialect -> TextColumns.signOfLastColumn(file, directive, dialect));
+  }
+
   private Optional<TextDialect> dialect(FileDirective directive) {
     return switch (this) {
       case FACTS -> Optional.of(TextDialect.facts(directive));
@@ -87,13 +95,24 @@ enum FileFormat {
   }
 
   /**
-   * Whether the file is a piece with no rows. Codes write none of the datasets in such a chunk, and
-   * pandas cannot know the types of such a part.
+   * Whether the file may be a piece with no rows. Codes write none of the datasets in such a chunk,
+   * and pandas cannot know the types of such a part.
    */
-  boolean isEmptyChunk(Path file, FileDirective directive) {
+  boolean mayBeEmptyChunk(Path file, FileDirective directive) {
     return this == PARQUET
         ? ParquetSplits.hasNoRows(file)
         : hdf5(file, directive).filter(Hdf5Splits::lacksEveryColumn).isPresent();
+  }
+
+  /** Why such a file cannot count as empty, beside the files that have the columns. */
+  static Optional<InputError> objectionToEmptyChunk(
+      Path file, FileDirective directive, List<Path> full) {
+    return ofInput(file, directive)
+        .hdf5(file, directive)
+        .flatMap(chunk ->
+            EmptyChunks.objection(
+                chunk,
+                full.stream().flatMap(each -> ofInput(each, directive).hdf5(each, directive).stream())));
   }
 
   /** A {@link Number}, or the bytes of a string. */

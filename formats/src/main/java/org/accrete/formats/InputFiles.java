@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
@@ -92,7 +93,9 @@ public final class InputFiles {
       List<Path> files, RelationSchema schema, Map<String, String> options) {
     FileDirective stored = new ComputedColumns(new FileDirective(schema, options)).storedColumns();
     return files.stream()
-        .allMatch(file -> FileFormat.ofInput(file, stored).isEmptyChunk(file, stored));
+        .allMatch(file ->
+            FileFormat.ofInput(file, stored).mayBeEmptyChunk(file, stored)
+                && FileFormat.objectionToEmptyChunk(file, stored, List.of()).isEmpty());
   }
 
   /** The parts of a file's path that its rows can depend on: its name and its partition folders. */
@@ -110,7 +113,7 @@ public final class InputFiles {
                     LinkedHashMap::new,
                     Collectors.toList()));
 
-    List<InputError> ofEmptyChunks = new ArrayList<>();
+    SequencedMap<Path, InputError> ofEmptyChunks = new LinkedHashMap<>();
     List<FileSplit> all = new ArrayList<>();
     alike.forEach((resolved, group) -> {
       ComputedColumns computed = new ComputedColumns(resolved);
@@ -121,16 +124,25 @@ public final class InputFiles {
         try {
           splits.put(file, format.splits(file, stored, inputBytes, units));
         } catch (InputError error) {
-          if (!format.isEmptyChunk(file, stored)) {
+          if (!format.mayBeEmptyChunk(file, stored)) {
             throw error;
           }
-          ofEmptyChunks.add(error);
+          ofEmptyChunks.put(file, error);
           splits.put(file, List.of());
         }
       }
       // If no file has the columns, they are misnamed.
       if (ofEmptyChunks.size() == files.size()) {
-        throw ofEmptyChunks.getFirst();
+        throw ofEmptyChunks.firstEntry().getValue();
+      }
+      List<Path> full = group.stream().filter(file -> !ofEmptyChunks.containsKey(file)).toList();
+      for (Path file : group) {
+        if (ofEmptyChunks.containsKey(file)) {
+          FileFormat.objectionToEmptyChunk(file, stored, full)
+              .ifPresent(objection -> {
+                throw objection;
+              });
+        }
       }
       all.addAll(computed.complete(splits));
     });

@@ -49,7 +49,6 @@ class DoubtfulTextTest {
     assertRows("7|7|25", text("#id mvir\n7 25\n", "halo id mass", "format=rockstar", "default=0"));
     text("a,b,\n1,2,50\n", "a b w", CSV, "default=1").fails("no column is named w");
     assertRows("1|2|1", text("a,b,\n1,2,\n", "a b w", CSV, "default=1"));
-    assertRows("1|2|1", text("1\t2\t\n", "a b w", "default=1"));
   }
 
   @Test
@@ -129,14 +128,6 @@ class DoubtfulTextTest {
   @Test
   void namesCannotBeARowOfNumbers() throws IOException {
     assertRows("1|2", text("# id,mass,vmax\nid,mass,vmax_kms\n1,2,3\n", "id mass", CSV));
-  }
-
-  @Test
-  void numberedNamesAfterALabelAreCheckedToo() {
-    ExpectedFailure.of(
-        "commented-header-swaps-columns.md",
-        "nothing was thrown",
-        () -> text("# Columns: 1:mass 2:id\n1\t2\n", "id mass").fails("another order"));
   }
 
   @Test

@@ -15,7 +15,7 @@ import org.accrete.formats.common.FileTable;
 /** Lists the tables of an HDF5 file: in each group, the datasets of each length. */
 public final class Hdf5Inspection {
   /** Some files have a group for each tree, and links can lead in circles. */
-  private static final int MOST_GROUPS = 200;
+  static final int MOST_GROUPS = 200;
 
   /** Lines of YAML, of which there may happen to be as many as the table has rows. */
   private static final String ASTROPY_METADATA = ".__table_column_meta__";

@@ -2,12 +2,18 @@ package org.accrete.formats.hdf5;
 
 import io.jhdf.object.datatype.CompoundDataType;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
@@ -62,6 +68,38 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
     return directive.wantedColumns().stream()
         .map(ColumnPath::of)
         .anyMatch(path -> has(root, absolute(path.parent) + "/" + path.name));
+  }
+
+  /** Each as {@code /Group}, spelt as in the file if it is there. The root's is empty. */
+  Set<String> groupsOfColumns() {
+    return directive.wantedColumns().stream()
+        .map(path -> absolute(ColumnPath.of(path).parent))
+        .map(group -> find(group).map(Hdf5Object::path).orElse(group))
+        .map(group -> steps(group).stream().map(step -> "/" + step).collect(Collectors.joining()))
+        .collect(Collectors.toSet());
+  }
+
+  /** The lengths of the datasets that have rows, by path, from the root downwards. */
+  Map<String, Long> rowsOfDatasets() {
+    Map<String, Long> found = new LinkedHashMap<>();
+    Deque<String> groups = new ArrayDeque<>(List.of(""));
+    for (int count = 0; count < Hdf5Inspection.MOST_GROUPS && !groups.isEmpty(); count++) {
+      String path = groups.remove();
+      Hdf5Object group = root.find(path).orElseThrow();
+      for (String name : group.names()) {
+        group
+            .find(name)
+            .ifPresent(child -> {
+              long[] shape = child.isDataset() ? Hdf5View.shapeOf(child) : new long[0];
+              if (!child.isDataset()) {
+                groups.add(path + "/" + name);
+              } else if (shape.length > 0 && Arrays.stream(shape).allMatch(length -> length > 0)) {
+                found.put(path + "/" + name, shape[0]);
+              }
+            });
+      }
+    }
+    return found;
   }
 
   /**

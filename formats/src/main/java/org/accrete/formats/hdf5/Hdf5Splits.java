@@ -104,7 +104,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
     }
   }
 
-  private <T> T using(Function<Hdf5Paths, T> use) {
+  <T> T using(Function<Hdf5Paths, T> use) {
     try (Hdf5File file = Hdf5File.open(path)) {
       return use.apply(new Hdf5Paths(file.root(), directive, preset));
     }

@@ -1,11 +1,9 @@
 package org.accrete.formats.text;
 
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
@@ -20,16 +18,12 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
 
   private static final Pattern NUMBER =
       Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
-  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}_]+");
 
   /** A number or a unit after a name, as in {@code id(1)} and {@code mass [Msun]}. */
   private static final Pattern ANNOTATION = Pattern.compile("(?<=\\w) ?[(\\[][^()\\[\\]]*[)\\]]");
 
   /** What introduces the names in a comment, as in {@code # Columns: id mass}. */
   private static final Pattern LABEL = Pattern.compile("^\\W*\\w+:\\s");
-
-  /** A column's number before its name, as in {@code # 1:id 2:mass}. */
-  private static final Pattern NUMBERING = Pattern.compile("(?<=[#\\s])\\d+: ?(?=\\p{L})");
 
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
@@ -74,55 +68,9 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
             .toList();
     boolean markIsField = names.size() > directive.schema().arity() && bare.getFirst().isEmpty();
     checkOrder(markIsField && !names.getFirst().isEmpty() ? bare.subList(1, bare.size()) : bare);
-  }
-
-  /**
-   * A comment with a name for each column may be a header, as numpy writes one. The less its
-   * delimiter sets it apart from a sentence, the more it must resemble the declaration.
-   */
-  void checkComment(String line) {
-    String comment =
-        line.matches("(?s)\\W*+[01]:.*") ? NUMBERING.matcher(line).replaceAll("") : line;
-    CommentedHeader header = CommentedHeader.of(comment, dialect);
-    boolean isList = header.isDelimited() && !dialect.delimiter().matches(" *");
-    List<String> words =
-        isList && header.names().size() == declared().size()
-            ? header.names()
-            : Arrays.stream(PUNCTUATION.split(bareNames(comment)))
-                .filter(word -> !word.isEmpty())
-                .toList();
-    // A header that is taken for a remark goes unchecked, so "in" is not evidence enough.
-    List<String> possibleNames = Stream.concat(declared().stream(), Stream.of("in")).toList();
-    CommentedHeader bare = new CommentedHeader(words, isList);
-    if (words.size() != declared().size()
-        || !bare.hasOnlyNames()
-        || (!isList && bare.readsAsSentence(possibleNames))) {
-      return;
-    }
-    List<String> found = plain(words);
-    long known = found.stream().filter(declared()::contains).count();
-    if (isList ? known >= 1 : (known >= 2 && (header.isDelimited() || rearrangesDeclared(found)))) {
-      try {
-        checkOrder(words);
-      } catch (BadFieldException bad) {
-        throw new BadFieldException(
-            bad.field, bad.problem, bad.remedy + " If this line is only a remark, reword it.");
-      }
-    }
-  }
-
-  /**
-   * Whether two declared names are out of place, or all the words are such names, or short forms.
-   */
-  private boolean rearrangesDeclared(List<String> words) {
-    List<String> names = declared();
-    return words.stream()
-                .filter(word -> names.contains(word) && names.indexOf(word) != words.indexOf(word))
-                .count()
-            >= 2
-        || words.stream()
-            .allMatch(word ->
-                names.stream().anyMatch(name -> name.startsWith(word) || word.startsWith(name)));
+    ColumnLegend legend = new ColumnLegend(directive, dialect);
+    legend.add(String.join(dialect.delimiter().isEmpty() ? " " : dialect.delimiter(), names));
+    legend.end();
   }
 
   private static String withoutAnnotations(String names) {

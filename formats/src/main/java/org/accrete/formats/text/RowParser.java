@@ -48,6 +48,12 @@ final class RowParser {
   /** Whether {@code nan} gives a number, so that a row of missing values would be kept. */
   private final boolean replacesMissing;
 
+  /** The comments since the last row. */
+  private final ColumnLegend legend;
+
+  /** The comments with which a split begins may be the end of a list that the one before reads. */
+  private boolean hasSeenRow;
+
   /** Whether the last line was blank, and the rows would differ if it were a missing value. */
   private boolean followsDoubtfulLine;
 
@@ -77,6 +83,7 @@ final class RowParser {
     hasNumbers = columnTypes.stream().anyMatch(type -> type != Type.SYMBOL);
     Optional<String> nan = mapping.directive().option("nan");
     replacesMissing = hasNumbers && nan.isPresent() && !nan.equals(DeclaredColumn.SKIP);
+    legend = new ColumnLegend(mapping.directive(), dialect);
     plain = PlainRows.of(dialect, mapping, rows);
     emptyLineIsRow =
         types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
@@ -85,7 +92,7 @@ final class RowParser {
   /** Parses every record that begins before the offset {@code end}. */
   void parse(LineBuffer lines, long end) throws IOException {
     while (lines.offset() < end && lines.hasNext()) {
-      if (plain.isPresent() && !followsDoubtfulLine) {
+      if (plain.isPresent() && !followsDoubtfulLine && hasSeenRow && legend.isEmpty()) {
         int stop =
             lines.position + (int) Math.min(lines.limit - lines.position, end - lines.offset());
         lines.position = plain.get().read(lines.text, lines.position, stop);
@@ -98,6 +105,9 @@ final class RowParser {
         if (TextEncoding.hasByteOrderMarkAt(lines.text, lines.position)) {
           throw new BadFieldException(0, "this line begins with a byte order mark", JOINED_REMEDY);
         }
+        if (!fields.blankFrom(0)) {
+          endComments();
+        }
         anyRow(lines.text);
       } else {
         checkComment(lines.text, lines.position, next);
@@ -108,9 +118,20 @@ final class RowParser {
 
   /** Ends a split. Whoever reads the next cannot see that this one ended with a blank line. */
   void finish(LineBuffer lines) throws IOException {
+    legend.readFrom(lines, ColumnLegend.MOST_LINES);
+    endComments();
     if (followsDoubtfulLine && !lines.nextRecord(fields).isEmpty()) {
       settleBlankLine();
     }
+  }
+
+  private void endComments() {
+    if (!hasSeenRow) {
+      legend.clear();
+    } else if (!legend.isEmpty()) {
+      legend.end();
+    }
+    hasSeenRow = true;
   }
 
   /** DuckDB and polars write a null as a blank line if a file has only one column. */
@@ -220,7 +241,7 @@ final class RowParser {
     }
     String comment = new String(text, start, end - start, UTF_8);
     if (mapping.names().isEmpty()) {
-      new HeaderChecks(mapping.directive(), dialect).checkComment(comment);
+      legend.add(comment);
     } else if (mapping.isReorderedIn(CommentedHeader.of(comment, dialect).names())) {
       throw new BadFieldException(
           0,
@@ -302,12 +323,8 @@ final class RowParser {
     if (only.startsWith("#")) {
       return "If this line is a comment, give the .input comment=\"#\", or format=\"csv\".";
     }
-    if (only.contains(",")) {
-      return "For commas, give the .input delimiter=\",\", or format=\"csv\" if there is a header.";
-    }
-    return only.contains(" ") || only.contains("\t")
-        ? "For any spaces and tabs between fields, give the .input delimiter=\"whitespace\"."
-        : "Complete or remove the row. If it is the last, the file may have been cut short.";
+    return OtherDelimiter.advice(fields.strings(), dialect, mapping.width())
+        .orElse("Complete or remove the row. If it is the last, the file may have been cut short.");
   }
 
   private void putUnusualNumber(int column, String text) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 
@@ -26,6 +27,30 @@ public final class TextColumns {
         path,
         dialect,
         names.stream().dropWhile(name -> name.isEmpty() && dialect.alwaysHasNames()).toList());
+  }
+
+  /**
+   * Why a file with no header may have the directive's last column, although no value is in it. A
+   * header settles that: it has the column's name or lacks it.
+   */
+  public static Optional<String> signOfLastColumn(
+      Path path, FileDirective directive, TextDialect dialect) {
+    if (dialect.header() != TextDialect.Header.NONE) {
+      return Optional.empty();
+    }
+    TextFile file = TextFile.of(path);
+    return file.read(
+        file.firstLineOffset(),
+        lines -> {
+          ColumnLegend legend = new ColumnLegend(directive, dialect);
+          legend.readFrom(lines, Long.MAX_VALUE);
+          boolean isListed = legend.confirmsDeclaration();
+          legend.end();
+          int fields = lines.nextRecord(new FieldTokenizer(dialect)).size();
+          return fields >= directive.schema().arity()
+              ? Optional.of("its rows end with a delimiter")
+              : Optional.of("its comments list that column").filter(_ -> isListed && fields > 0);
+        });
   }
 
   /**

@@ -1,7 +1,5 @@
 package org.accrete.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,16 +29,10 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
   }
 
   private static TextHeader none(LineBuffer lines, HeaderChecks checks) throws IOException {
-    FieldTokenizer fields = new FieldTokenizer(checks.dialect());
     long start = lines.offset();
-    while (!checks.dialect().comment().isEmpty() && lines.hasNext()) {
-      int next = lines.tokenizeInto(fields);
-      if (!fields.blankFrom(0) && !fields.isIndentedComment()) {
-        break;
-      }
-      checks.checkComment(new String(lines.text, lines.position, next - lines.position, UTF_8));
-      lines.position = next;
-    }
+    ColumnLegend legend = new ColumnLegend(checks.directive(), checks.dialect());
+    legend.readFrom(lines, Long.MAX_VALUE);
+    legend.end();
     return new TextHeader(List.of(), start, OptionalLong.empty());
   }
 
