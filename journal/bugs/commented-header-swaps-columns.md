@@ -17,6 +17,11 @@ A tester of d16884d6 saw that `# 1:mass 2:id` went unchecked. Such numbers are n
 We tried taking "per" for a sign of a sentence, but it also names a period, so swapped columns then loaded in silence (`aShortWordMayBeAColumn`).
 A CSV's header was also refused below a comment with nearly the same names. A line with no number cannot be a row if a number is wanted, so it is now the header.
 
-**What remains.** Numbered names are not checked after a label, as in `# Columns: 1:mass 2:id`, between commas, or in quotes. A tester of the last fix found that, and no fix has been tried. `numberedNamesAfterALabelAreCheckedToo` is expected to fail.
+**Lists of any usual form.** Each fix above added one form, and testers found the next: a label before numbered names, quotes, and one name on each line. So `ColumnLegend` replaced the check. It reads a run of comments as
+numbered lists (`NumberedFields`), lists on one line (`OneLineLists`) and lists of one name a line, and one rule judges them all (`FieldList`). Two columns out of place are refused. One is enough if numbers, a label or the rows' delimiter show that the text is a list.
 
-**Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`, and the two from `namesCannotBeARowOfNumbers` on.
+We did not read such files by name. A wrong reading of a comment would then change rows in silence, where now it can only refuse a file, and `columns` overrides that. A first version counted the label of `# Columns: from, to` as a field, and so refused a sound file.
+
+**What remains.** A comment that has none of the declared names, such as `# target source` for `from` and `to`, cannot be compared. One name among blanks, as in `# mass index`, is still taken for a remark.
+
+**Test.** `ColumnLegendTest` has about 80 forms, each in the right order and swapped, and remarks that must pass. `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`, and the two from `namesCannotBeARowOfNumbers` on.

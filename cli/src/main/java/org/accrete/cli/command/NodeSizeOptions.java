@@ -23,7 +23,7 @@ public final class NodeSizeOptions {
       names = "--memory",
       paramLabel = "SIZE",
       converter = OptionConverters.Bytes.class,
-      description = "The bound on each node, such as 4G. Default: its share of half the machine.")
+      description = "The bound on each node, such as 4G. Default: its share of half of the memory.")
   private @Nullable Long memoryBytes;
 
   // Keeps room for other users of the volume; there is no gain in speed to measure. Off by default
@@ -58,6 +58,13 @@ public final class NodeSizeOptions {
 
   /** The settings, with whatever was given in place of their own values. */
   public LocalClusterConfig.Settings applyTo(LocalClusterConfig.Settings settings) {
+    LocalClusterConfig.Settings given = applyForOtherMachines(settings);
+    MachineResources.requireWithinLimit(given.memoryBytes());
+    return given;
+  }
+
+  /** The same, but not held to this process's limit on memory. */
+  public LocalClusterConfig.Settings applyForOtherMachines(LocalClusterConfig.Settings settings) {
     if (memoryBytes != null && memoryBytes < MachineResources.LEAST_NODE_BYTES) {
       throw CommandFailure.badInput(
           "--memory must be at least " + Units.bytes(MachineResources.LEAST_NODE_BYTES));

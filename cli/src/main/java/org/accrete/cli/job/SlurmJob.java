@@ -19,7 +19,7 @@ import org.accrete.cli.terminal.CommandFailure;
  *
  * @param id names this job alone, as in {@code 12_3} for a task of an array
  */
-record SlurmJob(String id) {
+public record SlurmJob(String id) {
   private static final Pattern TIME = Pattern.compile("(?:(?:(\\d+)-)?(\\d+):)?(\\d+):(\\d+)");
 
   /** With these, srun would confine the nodes, cut them short, or change their output. */
@@ -53,7 +53,7 @@ record SlurmJob(String id) {
   }
 
   /** Empty under {@code salloc}, whose command runs outside the job's machines. */
-  static String thisMachine() {
+  public static String thisMachine() {
     return variable("SLURMD_NODENAME");
   }
 

@@ -147,6 +147,8 @@ public final class LocalCluster {
       if (config.nodes().stream().map(LocalClusterConfig.Node::host).distinct().count() == 1) {
         new Credentials(folder.credentials()).markOneHost();
       }
+      MachineResources.overcommitment(config.nodes().size(), config.settings().memoryBytes())
+          .ifPresent(terminal::warn);
       down.forEach(launcher -> requireFreePort(launcher.node()));
       OwnerOnly.folder(folder.logs());
       folder.claimPids();

@@ -42,9 +42,10 @@ final class KernelMemoryStats {
     return read("/proc/vmstat", REFAULTS).orElse(0);
   }
 
-  /** Memory that is free, or holds cached files. */
+  /** Memory that is free, or holds cached files, and that the control group may use. */
   static long availableBytes() {
-    return read("/proc/meminfo", AVAILABLE).orElse(Long.MAX_VALUE >> 10) << 10;
+    long inMachine = read("/proc/meminfo", AVAILABLE).orElse(Long.MAX_VALUE >> 10) << 10;
+    return Math.min(inMachine, ControlGroup.OWN.availableBytes().orElse(inMachine));
   }
 
   static long mostMappings() {

@@ -16,9 +16,9 @@ final class PageCachePressure {
   private static final int AVAILABLE_TO_DIRTY = 8;
 
   // Tells the node of a cache that is smaller than the kernel says, so that partitions take turns
-  // before they thrash. The gain in a container was not measured. Off by default because the
-  // kernel's figure is right elsewhere. Set it in a container whose limit /proc/meminfo does not
-  // show, and in tests. See journal/decisions/spilling.md.
+  // before they thrash. Its gain was not measured. Off by default because the kernel's figures, for
+  // the machine and the control group, are right. Set it in a sandbox that hides its limit, and in
+  // tests. See journal/decisions/spilling.md.
   private static final long MOST_CACHED_BYTES = Long.getLong("accrete.page-cache", Long.MAX_VALUE);
 
   /** Even a spinning disk can be kept this busy. */

@@ -14,6 +14,7 @@ import org.accrete.cli.job.JobFolder;
 import org.accrete.cli.job.JobLauncher;
 import org.accrete.cli.job.JobRequest;
 import org.accrete.cli.job.MachineAgent;
+import org.accrete.cli.job.SlurmJob;
 import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.terminal.CommandFailure;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +115,10 @@ public final class JobCommand extends Subcommand {
     }
     Optional<Path> backups = folders.backups();
     String backupFolder = backups.isPresent() ? backups.get().toRealPath().toString() : null;
-    return size.applyTo(
-        new LocalClusterConfig.Settings(0, 0, 0, 1, 0, true, allowed, backupFolder, 0, 0, 0));
+    LocalClusterConfig.Settings usual =
+        new LocalClusterConfig.Settings(0, 0, 0, 1, 0, true, allowed, backupFolder, 0, 0, 0);
+    // Under salloc this runs on a login machine, whose limit is not the job's.
+    return SlurmJob.thisMachine().isEmpty() ? size.applyForOtherMachines(usual) : size.applyTo(usual);
   }
 
   /** As sbatch does, takes a bare name for a file in the working folder. */
