@@ -112,7 +112,8 @@ enum FileFormat {
         .flatMap(chunk ->
             EmptyChunks.objection(
                 chunk,
-                full.stream().flatMap(each -> ofInput(each, directive).hdf5(each, directive).stream())));
+                full.stream()
+                    .flatMap(each -> ofInput(each, directive).hdf5(each, directive).stream())));
   }
 
   /** A {@link Number}, or the bytes of a string. */

@@ -115,6 +115,11 @@ class AbsentValuesTest {
         isClearAlone, InputFiles.areEmptyChunks(List.of(empty), input.schema(), input.options()));
   }
 
+  @Test
+  void quotesAreNamed() throws IOException {
+    assertTrue(edges("\"1\"\t\"2\"\t\"7\"\n").fails().remedy().contains("rfc4180=true"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '!',

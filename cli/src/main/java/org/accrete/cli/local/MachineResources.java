@@ -45,7 +45,8 @@ public final class MachineResources {
                   limit < NEEDED_NODE_BYTES
                       ? "A node needs " + Units.bytes(NEEDED_NODE_BYTES) + ", so " + RAISE_THE_LIMIT
                       : "Give --memory %dM, which leaves room for the page cache, or %s"
- .formatted(Math.max(NEEDED_NODE_BYTES, limit / 2) >> 20, RAISE_THE_LIMIT)));
+                          .formatted(
+                              Math.max(NEEDED_NODE_BYTES, limit / 2) >> 20, RAISE_THE_LIMIT)));
     }
   }
 

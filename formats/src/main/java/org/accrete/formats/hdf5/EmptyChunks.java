@@ -12,16 +12,18 @@ import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 
 /**
- * Tells a chunk with no rows from a file that keeps its rows in another place, or under other names.
- * Both lack every column. A chunk's data must all be known to belong to other tables.
+ * Tells a chunk with no rows from a file that keeps its rows in another place, or under other
+ * names. Both lack every column. A chunk's data must all be known to belong to other tables.
  */
 public final class EmptyChunks {
   /** The groups in which simulations and halo finders keep their tables. */
   private static final Pattern TABLE_GROUP =
-      Pattern.compile("/(?:PartType\\d|\\w+Particles|Group|Subhalo|FOF|IDs|Tree\\w+|Subhalo\\w+)(?:/.*)?");
+      Pattern.compile(
+          "/(?:PartType\\d|\\w+Particles|Group|Subhalo|FOF|IDs|Tree\\w+|Subhalo\\w+)(?:/.*)?");
 
   private static final Pattern SETTINGS =
-      Pattern.compile("(?i)/(?:Header|Parameters|Config|Units|Cosmology)/.*|.*__table_column_meta__");
+      Pattern.compile(
+          "(?i)/(?:Header|Parameters|Config|Units|Cosmology)/.*|.*__table_column_meta__");
 
   private EmptyChunks() {}
 

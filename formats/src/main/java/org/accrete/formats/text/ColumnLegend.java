@@ -44,7 +44,9 @@ final class ColumnLegend {
   /** Takes the comments up to the next row, but no more than so many lines. */
   void readFrom(LineBuffer text, long mostLines) throws IOException {
     FieldTokenizer fields = new FieldTokenizer(dialect);
-    for (long line = 0; line < mostLines && !dialect.comment().isEmpty() && text.hasNext(); line++) {
+    for (long line = 0;
+        line < mostLines && !dialect.comment().isEmpty() && text.hasNext();
+        line++) {
       int next = text.tokenizeInto(fields);
       if (!fields.blankFrom(0) && !fields.isIndentedComment()) {
         return;
@@ -60,7 +62,8 @@ final class ColumnLegend {
       return;
     }
     String unmarked = comment.stripLeading();
-    unmarked = unmarked.substring(unmarked.startsWith(dialect.comment()) ? dialect.comment().length() : 0);
+    unmarked =
+        unmarked.substring(unmarked.startsWith(dialect.comment()) ? dialect.comment().length() : 0);
     String line = MARK.matcher(unmarked).replaceFirst("").strip();
     if (line.isEmpty() || line.length() > LONGEST_LINE) {
       return;
@@ -138,7 +141,8 @@ final class ColumnLegend {
       }
     }
     boolean describesAll =
-        described.size() == declared.count() && LegendEntry.countNamed(described) == described.size();
+        described.size() == declared.count()
+            && LegendEntry.countNamed(described) == described.size();
     lists.add(new FieldList(describesAll ? described : bare, true, false));
     return lists;
   }
@@ -160,8 +164,9 @@ final class ColumnLegend {
                 0,
                 "%s another order: %s, but is column %d of %s"
                     .formatted(subject, place, found.column() + 1, directive.schema().relation()),
-                ("Declare the columns in the file's order, or give each one's position, counted from"
-                        + " 0, as in columns=\"1:0\". If %s only a remark, give the positions in order.")
+                ("Declare the columns in the file's order, or give each one's position, counted"
+                     + " from 0, as in columns=\"1:0\". If %s only a remark, give the positions in"
+                     + " order.")
                     .formatted(pronoun));
           });
     }

@@ -24,8 +24,8 @@ final class DeclaredNames {
   /** A name, which ends at punctuation, at a wide gap or before a preposition. */
   private static final Pattern PHRASE =
       Pattern.compile(
-          "(?i)(?:(?:the|an?) (?=\\p{L}))?([\\p{L}\\d_]++(?:[ .-](?!(?:of|in|at|for|from|to|by|per|with)"
-              + " [^ ])[\\p{L}\\d_]++){0,8})");
+          "(?i)(?:(?:the|an?) (?=\\p{L}))?([\\p{L}\\d_]++(?:["
+              + " .-](?!(?:of|in|at|for|from|to|by|per|with) [^ ])[\\p{L}\\d_]++){0,8})");
 
   private static final Pattern SENTENCE =
       Pattern.compile("(?i)\\W*+(?:\\w++ ){1,3}(?:is|are|was|were|has|have|may|must|can|will) ");
@@ -101,7 +101,8 @@ final class DeclaredNames {
     return new LegendEntry(
         Set.of(),
         IntStream.range(0, count())
-            .filter(column -> !key(word).isEmpty() && key(columns.get(column)).startsWith(key(word)))
+            .filter(
+                column -> !key(word).isEmpty() && key(columns.get(column)).startsWith(key(word)))
             .boxed()
             .collect(Collectors.toSet()));
   }

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 final class NumberedFields {
   private static final Pattern NUMBER =
       Pattern.compile(
-          "(?i)(?<![\\p{L}\\d_.^*/+-])(?:(col(?:umn)?|field|ttype|\\$|c(?=\\d++ ?[:=]))[ ._#(\\[]{0,4})?"
-              + "(\\d{1,3})(?![\\p{L}\\d]|\\.\\d)(?= ?([:=]?))");
+          "(?i)(?<![\\p{L}\\d_.^*/+-])(?:(col(?:umn)?|field|ttype|\\$|c(?=\\d++ ?[:=]))["
+              + " ._#(\\[]{0,4})?(\\d{1,3})(?![\\p{L}\\d]|\\.\\d)(?= ?([:=]?))");
 
   private static final List<String> ORDINALS =
       List.of("first second third fourth fifth sixth seventh eighth ninth tenth".split(" "));
@@ -26,7 +26,8 @@ final class NumberedFields {
       Pattern.compile(
           "(?i)\\b(?:the )?(?:(%s)|(\\d)(?:st|nd|rd|th))\\b(?: col(?:umn)?\\b| field\\b)?"
               .formatted(String.join("|", ORDINALS)));
-  private static final Pattern SPEAKS_OF_COLUMNS = Pattern.compile("(?i)\\b(?:col|column|field)\\b");
+  private static final Pattern SPEAKS_OF_COLUMNS =
+      Pattern.compile("(?i)\\b(?:col|column|field)\\b");
 
   private static final Pattern BRACKETS = Pattern.compile("[(\\[]([^()\\[\\]]*+)[)\\]]");
   private static final Pattern LETTER = Pattern.compile("\\p{L}");
@@ -100,7 +101,8 @@ final class NumberedFields {
   /** A line such as "0 means none" does not shift a list that ends at the number of columns. */
   private int firstNumber(SortedMap<Integer, LegendEntry> entries) {
     LegendEntry zeroth = entries.get(0);
-    return zeroth != null && !(zeroth.mentioned().isEmpty() && entries.containsKey(declared.count()))
+    return zeroth != null
+            && !(zeroth.mentioned().isEmpty() && entries.containsKey(declared.count()))
         ? 0
         : 1;
   }
@@ -141,7 +143,8 @@ final class NumberedFields {
         .replaceAll(ordinal ->
             "column "
                 + Optional.ofNullable(ordinal.group(1))
-                    .map(word -> String.valueOf(ORDINALS.indexOf(word.toLowerCase(Locale.ROOT)) + 1))
+                    .map(
+                        word -> String.valueOf(ORDINALS.indexOf(word.toLowerCase(Locale.ROOT)) + 1))
                     .orElse("$2"));
   }
 

@@ -20,7 +20,8 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
   /** Words that announce the columns. Without a colon they must begin the comment. */
   private static final Pattern ANNOUNCEMENT =
       Pattern.compile(
-          ("(?i)\\b%1$s\\b(?:[^:=]{0,40}[:=]| (?:are|is|has|holds|contains|gives)\\b)|^(?:the )?%1$s\\b")
+          ("(?i)\\b%1$s\\b(?:[^:=]{0,40}[:=]| (?:are|is|has|holds|contains|gives)\\b)|^(?:the"
+                  + " )?%1$s\\b")
               .formatted(COLUMNS));
 
   /** A label of columns that are listed for another reason. */
@@ -30,8 +31,8 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
   private static final Pattern LABEL = Pattern.compile("^[^:=]*+[:=](?=.*\\p{L})");
   private static final Pattern ANNOTATION =
       Pattern.compile(
-          "(?i)(?<=\\w) *+(?:[(\\[][^()\\[\\]]*+[)\\]]|: ?(?:u?int|float|double|long|number|unsigned"
-              + "|symbol|str|real)\\w*+)");
+          "(?i)(?<=\\w) *+(?:[(\\[][^()\\[\\]]*+[)\\]]|:"
+              + " ?(?:u?int|float|double|long|number|unsigned|symbol|str|real)\\w*+)");
   private static final Pattern BRACKETED = Pattern.compile("[(\\[{]([^()\\[\\]{}]*+)[)\\]}]");
   private static final Pattern CLAUSE_END = Pattern.compile("[.;] | --? | # ");
   private static final Pattern LETTER_OR_DIGIT = Pattern.compile("[\\p{L}\\d]");
@@ -94,7 +95,8 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
   }
 
   private Optional<FieldList> read(String annotated, boolean isAnnounced) {
-    String text = ANNOTATION.matcher(annotated.replaceAll("(?i)<tab>|\\\\t", "\t")).replaceAll("").strip();
+    String text =
+        ANNOTATION.matcher(annotated.replaceAll("(?i)<tab>|\\\\t", "\t")).replaceAll("").strip();
     if (!dialect.delimiter().matches(" *")) {
       List<String> fields = Arrays.asList(text.split(Pattern.quote(dialect.delimiter()), -1));
       if (fields.size() == declared.count() && fields.stream().allMatch(OneLineLists::isWord)) {
@@ -124,7 +126,8 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
   /** A header that is taken for a remark goes unchecked, so "in" is not evidence enough. */
   private boolean isProse(List<String> fields) {
     List<String> names = Stream.concat(declared.columns().stream(), Stream.of("in")).toList();
-    return fields.stream().anyMatch(each -> HeaderChecks.isNumeric(each) || DeclaredNames.isSentence(each))
+    return fields.stream()
+            .anyMatch(each -> HeaderChecks.isNumeric(each) || DeclaredNames.isSentence(each))
         || new CommentedHeader(fields, false).readsAsSentence(names);
   }
 

@@ -22,7 +22,8 @@ final class OtherDelimiter {
     // A line that has the declared delimiter needs more evidence than one field of text.
     return Stream.concat(
             found.stream().filter(each -> !each.equals(" ") && count(line, each) >= wanted),
-            found.stream().filter(each -> fields.size() == 1 || (each.equals(" ") && areNumbers(line))))
+            found.stream()
+                .filter(each -> fields.size() == 1 || (each.equals(" ") && areNumbers(line))))
         .findFirst()
         .map(OtherDelimiter::adviceFor);
   }

@@ -346,7 +346,13 @@ final class RowParser {
                   type.name().toLowerCase(Locale.ROOT),
                   e instanceof NumberSpellings.Rounded
                       ? FileErrors.ROUNDING_REMEDY
-                      : NumberSpellings.remedy(type, text)));
+                      : remedyFor(type, text)));
     }
+  }
+
+  private String remedyFor(Type type, String text) {
+    return !dialect.quoted() && text.matches("\".*\"")
+        ? "For quoted fields, give the .input rfc4180=true and its delimiter."
+        : NumberSpellings.remedy(type, text);
   }
 }

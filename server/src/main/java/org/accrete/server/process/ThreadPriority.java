@@ -36,7 +36,9 @@ public final class ThreadPriority {
       if (GET_PRIORITY.isPresent() && SET_PRIORITY.isPresent()) {
         int usual = (int) GET_PRIORITY.get().invokeExact(BY_THREAD, FIRST_THREAD);
         int own = (int) GET_PRIORITY.get().invokeExact(BY_THREAD, THIS_THREAD);
-        SET_PRIORITY.get().invokeExact(BY_THREAD, THIS_THREAD, Math.max(own, usual + EXTRA_NICENESS));
+        SET_PRIORITY
+            .get()
+            .invokeExact(BY_THREAD, THIS_THREAD, Math.max(own, usual + EXTRA_NICENESS));
       }
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);

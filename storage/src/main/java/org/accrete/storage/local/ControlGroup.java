@@ -11,9 +11,9 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
- * The memory that Linux's control groups allow this process, in version 1 or 2. Its own group's limit
- * counts and so do those above: Slurm limits a job, and runs it two or three groups further down.
- * Each call reads the files again, since limits change and processes are moved.
+ * The memory that Linux's control groups allow this process, in version 1 or 2. Its own group's
+ * limit counts and so do those above: Slurm limits a job, and runs it two or three groups further
+ * down. Each call reads the files again, since limits change and processes are moved.
  */
 public final class ControlGroup {
   /** Tests name a folder that stands for the root, with its own {@code proc} and {@code sys}. */

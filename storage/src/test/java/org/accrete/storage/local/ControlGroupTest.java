@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Folders that are laid out as the kernel lays out its control groups. */
 class ControlGroupTest {
-  private static final String VERSION_2 = "30 24 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 none rw";
+  private static final String VERSION_2 =
+      "30 24 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 none rw";
   private static final String NO_LIMIT = "9223372036854771712";
 
   @TempDir Path root;
@@ -63,7 +64,9 @@ class ControlGroupTest {
 
   @Test
   void aContainerSeesOnlyItsOwnGroup() throws IOException {
-    write("proc/self/mountinfo", "40 36 0:36 /pod/a /sys/fs/cgroup/memory ro - cgroup none rw,memory");
+    write(
+        "proc/self/mountinfo",
+        "40 36 0:36 /pod/a /sys/fs/cgroup/memory ro - cgroup none rw,memory");
     write("proc/self/cgroup", "4:memory:/pod/a");
     write("sys/fs/cgroup/memory/memory.limit_in_bytes", NO_LIMIT);
     write("sys/fs/cgroup/memory/memory.stat", "hierarchical_memory_limit 5000");

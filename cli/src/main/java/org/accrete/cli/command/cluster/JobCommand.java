@@ -118,7 +118,9 @@ public final class JobCommand extends Subcommand {
     LocalClusterConfig.Settings usual =
         new LocalClusterConfig.Settings(0, 0, 0, 1, 0, true, allowed, backupFolder, 0, 0, 0);
     // Under salloc this runs on a login machine, whose limit is not the job's.
-    return SlurmJob.thisMachine().isEmpty() ? size.applyForOtherMachines(usual) : size.applyTo(usual);
+    return SlurmJob.thisMachine().isEmpty()
+        ? size.applyForOtherMachines(usual)
+        : size.applyTo(usual);
   }
 
   /** As sbatch does, takes a bare name for a file in the working folder. */
