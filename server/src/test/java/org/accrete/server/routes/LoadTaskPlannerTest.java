@@ -145,7 +145,7 @@ class LoadTaskPlannerTest {
   @Test
   void aShareMayHaveOnlyEmptyChunks() throws IOException {
     try (WritableHdfFile chunk = HdfFile.write(folder.resolve("r.hdf5"))) {
-      chunk.putDataset("gas", new int[1]);
+      chunk.putGroup("Header").putDataset("counts", new int[1]);
     }
     ProgramText schema = new ProgramText("r.dl", ".decl r(stars: number) .input r");
     LoadTaskPlanner node = node("first:1");
@@ -157,6 +157,12 @@ class LoadTaskPlannerTest {
         assertThrows(
             InputError.class, () -> node.plan(new LoadApi.ServerFiles(schema, folder.toString())));
     assertEquals(Map.of(0, ofWholeLoad.getMessage()), own.withoutColumns());
+
+    try (WritableHdfFile renamed = HdfFile.write(folder.resolve("r.hdf5"))) {
+      renamed.putDataset("star_ids", new int[1]);
+    }
+    var share = new LoadApi.ServerFiles(schema, folder.toString(), null, new LoadApi.Share(1, 3));
+    assertThrows(InputError.class, () -> node.plan(share));
   }
 
   @Test
