@@ -24,12 +24,17 @@ public final class JoinEstimate {
 
   private final ProgramStatistics statistics;
   private final List<Goal> body;
+  private final List<Goal.Define> constants;
   private final Map<Register, Double> distinct = new HashMap<>();
   private double rows = 1;
 
   JoinEstimate(List<Goal> body, ProgramStatistics statistics) {
     this.statistics = statistics;
     this.body = body;
+    constants =
+        Lists.ofKind(Goal.Define.class, body).stream()
+            .filter(goal -> goal.reads().isEmpty())
+            .toList();
     List<Goal> waiting = new ArrayList<>(body);
     while (true) {
       Optional<Goal> next =
@@ -85,8 +90,8 @@ public final class JoinEstimate {
   private double skewOfConstants(Goal match, Atom key) {
     Cardinality relation = statistics.cardinality(key.relation());
     double skew = 1;
-    for (Goal.Define constant : Lists.ofKind(Goal.Define.class, body)) {
-      if (constant.reads().isEmpty() && key.variables().contains(constant.variable())) {
+    for (Goal.Define constant : constants) {
+      if (key.variables().contains(constant.variable())) {
         double values = relation.distinct(key.columnsOf(constant.binds()));
         double share =
             SampledSelectivity.of(constant, List.of(match), statistics::input).orElse(0.0);

@@ -69,13 +69,29 @@ public final class Expressions {
 
   public static List<Register> variables(Expression expression) {
     List<Register> found = new ArrayList<>();
-    rename(
-        expression,
-        variable -> {
-          found.add(variable);
-          return variable;
-        });
+    addVariables(expression, found);
     return found;
+  }
+
+  /** Planning a long rule does little else, so this builds nothing on the way. */
+  private static void addVariables(Expression expression, List<Register> found) {
+    switch (expression) {
+      case Register register -> found.add(register);
+      case Expression.Apply apply -> addVariables(apply.operands(), found);
+      case Expression.Constant _, Expression.Text _ -> {}
+      case Expression.OrElse(var operand, var fallback) ->
+          addVariables(List.of(operand, fallback), found);
+      case Expression.ErrorCode(var operand) -> addVariables(operand, found);
+      case Expression.Raise(var code, var operand) -> addVariables(List.of(code, operand), found);
+      case Expression.RangeOf range -> addVariables(range.operands(), found);
+      case Expression.Hash hash -> addVariables(hash.operands(), found);
+    }
+  }
+
+  private static void addVariables(List<Expression> operands, List<Register> found) {
+    for (int at = 0; at < operands.size(); at++) {
+      addVariables(operands.get(at), found);
+    }
   }
 
   public static Expression rename(Expression expression, UnaryOperator<Register> renaming) {

@@ -229,13 +229,14 @@ public sealed interface Goal {
   /** Those of the goals that can be evaluated, in some order, with nothing else bound. */
   static List<Goal> evaluable(List<Goal> goals) {
     List<Goal> reached = new ArrayList<>();
-    List<Goal> waiting = new ArrayList<>(goals);
-    int before = -1;
-    while (reached.size() > before) {
+    List<Goal> waiting = goals;
+    Set<Register> bound = new HashSet<>();
+    for (int before = -1; reached.size() > before; ) {
       before = reached.size();
-      Set<Register> bound = Set.copyOf(boundBy(reached));
-      waiting.stream().filter(goal -> bound.containsAll(goal.reads())).forEach(reached::add);
-      waiting.removeIf(goal -> bound.containsAll(goal.reads()));
+      List<Goal> later = new ArrayList<>();
+      waiting.forEach(goal -> (bound.containsAll(goal.reads()) ? reached : later).add(goal));
+      reached.subList(before, reached.size()).forEach(goal -> bound.addAll(goal.binds()));
+      waiting = later;
     }
     return reached;
   }

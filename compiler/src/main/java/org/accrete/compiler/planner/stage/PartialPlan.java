@@ -3,10 +3,12 @@ package org.accrete.compiler.planner.stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -389,8 +391,11 @@ final class PartialPlan {
   /** Evaluates tests as early as possible, and what can fail after what cannot. */
   private void evaluateReadyGoals() {
     while (true) {
+      Set<Register> shared = sharedVariables();
       Optional<Goal> next =
-          remaining.stream().filter(this::isDue).min(Comparator.comparing(Goal::canFail));
+          remaining.stream()
+              .filter(goal -> isDue(goal, shared))
+              .min(Comparator.comparing(Goal::canFail));
       if (next.isEmpty()) {
         return;
       }
@@ -398,15 +403,27 @@ final class PartialPlan {
     }
   }
 
+  /** Those that several of the remaining goals have. */
+  private Set<Register> sharedVariables() {
+    Map<Register, Integer> firstUse = new HashMap<>();
+    Set<Register> shared = new HashSet<>();
+    for (int at = 0; at < remaining.size(); at++) {
+      for (Register variable : remaining.get(at).variables()) {
+        Integer first = firstUse.putIfAbsent(variable, at);
+        if (first != null && first < at) {
+          shared.add(variable);
+        }
+      }
+    }
+    return shared;
+  }
+
   /** A value that only the head needs waits until every test has been passed. */
-  private boolean isDue(Goal goal) {
+  private boolean isDue(Goal goal, Set<Register> shared) {
     return switch (goal) {
       case Goal.Test _ -> isReady(goal);
       case Goal.Define(Register variable, _) ->
-          isReady(goal)
-              && (isBound(variable)
-                  || remaining.stream().filter(each -> each.variables().contains(variable)).count()
-                      > 1);
+          (isBound(variable) || shared.contains(variable)) && isReady(goal);
       case Goal.Match _, Goal.Absent _, Goal.Range _, Goal.Subquery _ -> false;
     };
   }
