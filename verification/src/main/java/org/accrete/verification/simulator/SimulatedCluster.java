@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.accrete.control.port.NodeTuning;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.CommittedState;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.LatencyModel;
@@ -41,6 +40,7 @@ final class SimulatedCluster implements AutoCloseable {
   /** Otherwise each process has a wall clock that is wrong by up to an hour. */
   boolean clocksAreRight;
 
+  private final LogReader logReader = new LogReader();
   private final Arena mappings = Arena.ofConfined();
 
   SimulatedCluster(
@@ -88,13 +88,9 @@ final class SimulatedCluster implements AutoCloseable {
     return machines.stream().filter(machine -> machine.incarnation().isPresent()).toList();
   }
 
-  /** What the coordinators have committed. */
+  /** What the coordinators have committed. To be read only. */
   Catalogue committedState() {
-    CommittedState state = new CommittedState(timeline::now);
-    log.entries().forEach(state::apply);
-    Catalogue catalogue = new Catalogue();
-    catalogue.apply(state.asLogEntry().edits());
-    return catalogue;
+    return logReader.read(log.entries());
   }
 
   @Override
