@@ -1,0 +1,67 @@
+"""The machine, and the processes of each job on it. Without /proc, none are seen."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+PAGE_MEGABYTES = os.sysconf("SC_PAGE_SIZE") / 2**20
+CORES = set(getattr(os, "sched_getaffinity", lambda _: range(os.cpu_count() or 1))(0))
+
+
+@dataclass
+class Process:
+    pid: int
+    parent: int
+    name: str
+    cpu_seconds: float
+    megabytes: float
+
+
+def usable_megabytes() -> float:
+    """Whoever is given some of the cores may use that share of the memory."""
+    return 0.7 * os.sysconf("SC_PHYS_PAGES") * PAGE_MEGABYTES * len(CORES) / (os.cpu_count() or 1)
+
+
+def read(file: Path) -> str:
+    try:
+        return file.read_text(errors="replace")
+    except OSError:
+        return ""
+
+
+def idle_core_seconds() -> float:
+    rows = [line.split() for line in read(Path("/proc/stat")).splitlines()]
+    names = {f"cpu{core}" for core in CORES}
+    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names) / TICKS_PER_SECOND
+
+
+def by_job() -> dict[str, list[Process]]:
+    """Nodes outlive the command that starts them, so a job's are known by their TEST_EVENTS."""
+    found: dict[str, list[Process]] = {}
+    for folder in Path("/proc").glob("[0-9]*"):
+        events = read(folder / "environ").partition("TEST_EVENTS=")[2].partition("\0")[0]
+        head, _, tail = read(folder / "stat").rpartition(")") if events else ("", "", "")
+        if tail:
+            stat = tail.split()
+            cpu_seconds = sum(map(int, stat[11:15])) / TICKS_PER_SECOND
+            name, megabytes = head.partition("(")[2], int(stat[21]) * PAGE_MEGABYTES
+            process = Process(int(folder.name), int(stat[1]), name, cpu_seconds, megabytes)
+            found.setdefault(events, []).append(process)
+    return found
+
+
+def runnable_threads(pid: int) -> int:
+    threads: Iterator[Path] = Path(f"/proc/{pid}/task").glob("*/stat")
+    try:
+        return sum(") R " in read(stat) for stat in threads)
+    except OSError:
+        return 0
+
+
+def command_line(pid: int) -> str:
+    words = read(Path(f"/proc/{pid}/cmdline")).split("\0")
+    return " ".join(word for word in words if len(word) < 200 and not word.startswith("-X"))
