@@ -27,6 +27,7 @@ LINES_OF_DUMP = 150
 class Outcome:
     """What became of one suite, in all the jobs that ran it."""
 
+    has_ended: bool = False
     passed: int = 0
     skipped: list[str] = field(default_factory=list)
     failed: list[tuple[str, str]] = field(default_factory=list)
@@ -39,6 +40,7 @@ class Job:
         self.threads = threads
         self.copies = copies
         self.lane = suites[0].lane
+        self.is_wide = self.lane is Lane.COMPUTE and threads > 4
         self.megabytes = max(suite.cost.megabytes for suite in suites)
         self.cpu_seconds = sum(suite.cost.cpu_seconds for suite in suites) / copies
         self.seconds = sum(suite.cost.seconds for suite in suites) / copies
@@ -88,7 +90,11 @@ class Job:
     def priority(self) -> list[str]:
         if self.lane is not Lane.COMPUTE:
             return []
-        return ["chrt", "--idle", "0"] if shutil.which("chrt") else ["nice", "-n", "19"]
+        return (
+            ["chrt", "--idle", "0"]
+            if self.is_wide and shutil.which("chrt")
+            else ["nice", "-n", "19"]
+        )
 
     def command(self) -> list[str]:
         first, targets = self.suites[0], [suite.target for suite in self.suites]
@@ -101,12 +107,16 @@ class Job:
         built = ROOT / first.module / "target"
         jars = (built / "test-jars").read_text().strip()
         path = f"{built}/test-classes:{built}/classes:{jars}:{ROOT}/core/target/test-classes"
-        flags = ["-ea", "-Xmx12g", "-Xms256m", f"-Djava.io.tmpdir={os.environ['TMPDIR']}"]
+        flags = ["-ea", f"-Djava.io.tmpdir={os.environ['TMPDIR']}"]
         flags += ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
         if self.lane is Lane.COMPUTE:
             flags += [f"-XX:ActiveProcessorCount={self.threads}", "-XX:+UseParallelGC"]
-            flags += [f"-Xmn{256 * self.threads}m", f"-Xms{256 * self.threads + 512}m"]
+            young = min(4096, 256 * self.threads)
+            flags += [f"-Xmn{young}m", f"-Xms{young + 512}m", f"-Xmx{young + 12288}m"]
+            flags += [f"-XX:ParallelGCThreads={min(6, self.threads)}"]
             flags += ["-XX:+UseTransparentHugePages", "-XX:ReservedCodeCacheSize=1g"]
+        else:
+            flags += ["-Xms256m", "-Xmx12g"]
         junit = {
             "parallel.enabled": "true",
             "parallel.config.strategy": "fixed",
@@ -137,7 +147,7 @@ class Job:
         cpu_seconds = sum(member.cpu_seconds for member in members)
         used, self.seen_cpu_seconds = max(0, cpu_seconds - self.seen_cpu_seconds), cpu_seconds
         # Time spent waiting for a processor is no sign of a hang.
-        wanted = self.lane is Lane.COMPUTE and processes.runnable_threads(self.process.pid)
+        wanted = self.lane is Lane.COMPUTE and sum(map(processes.runnable_threads, members))
         self.silent_seconds += min(seconds, used / wanted) if wanted else seconds
         if self.silent_seconds > self.patience_seconds() and not self.hang:
             self.hang = f"no test began or ended for {self.silent_seconds:.0f} s\n{self.stacks()}"
@@ -240,7 +250,8 @@ class Job:
         else:
             rest = []
             if first.module == "bin":
-                self.outcomes[first].passed += 1
+                self.running[first.name] = self.started_at
+                self.note(now, "passed", first.name, "")
         self.share_costs(now)
         return type(self)(rest, self.threads, self.copies) if rest else None
 

@@ -76,6 +76,7 @@ def run(waiting: list[Job], outcomes: dict[Suite, Outcome], logs: Path, began: f
                     waiting.insert(0, rest)
                 for suite in job.suites:
                     if not any(suite in other.suites for other in waiting + running):
+                        outcomes[suite].has_ended = True
                         print(f"{clock(began)} {describe(suite, outcomes[suite])}", flush=True)
             if (seconds := time.time() - watched) >= 2:
                 members, was_idle, idle = processes.by_job(), idle, processes.idle_core_seconds()
@@ -156,10 +157,12 @@ def main() -> int:
         run(jobs, outcomes, logs, began)
     finally:
         shutil.rmtree(scratch, ignore_errors=True)
-    known = {suite.key for suite in everything}
-    costs = {key: cost for key, cost in suites.read_costs().items() if key in known}
-    costs |= {s.key: o.cost for s, o in outcomes.items() if not s.pattern and not o.failed}
-    suites.write_costs(costs, suites.COSTS if options.record else logs / suites.COSTS.name)
+        known = {suite.key for suite in everything}
+        costs = {key: cost for key, cost in suites.read_costs().items() if key in known}
+        for suite, outcome in outcomes.items():
+            if outcome.has_ended and outcome.passed and not outcome.failed and not suite.pattern:
+                costs[suite.key] = outcome.cost
+        suites.write_costs(costs, suites.COSTS if options.record else logs / suites.COSTS.name)
     return 0 if summarise(outcomes, logs, began) else 1
 
 

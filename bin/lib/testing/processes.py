@@ -54,8 +54,8 @@ def by_job() -> dict[str, list[Process]]:
     return found
 
 
-def runnable_threads(pid: int) -> int:
-    threads: Iterator[Path] = Path(f"/proc/{pid}/task").glob("*/stat")
+def runnable_threads(process: Process) -> int:
+    threads: Iterator[Path] = Path(f"/proc/{process.pid}/task").glob("*/stat")
     try:
         return sum(") R " in read(stat) for stat in threads)
     except OSError:

@@ -1,7 +1,8 @@
 """Divides the suites into jobs, and says when each may start.
 
 Jobs that watch a clock run at normal priority, and so few at once that they never fill the machine.
-Jobs that only compute run at the lowest priority, and fill the rest. The longest start first.
+Jobs that only compute fill the rest. Of those, the few that divide among many threads have the
+lowest priority, so that they end last, with every core busy. Otherwise the longest start first.
 """
 
 from __future__ import annotations
@@ -14,25 +15,26 @@ from suites import Lane, Suite
 
 # Short suites share a process, for about this long, since a JVM spends seconds on starting.
 BATCH_SECONDS = 40
-THREADS_WITH_A_CLOCK = 4
+SHARE_WITH_A_CLOCK = 0.75
 
 
 def plan(suites: list[Suite], cores: int) -> list[Job]:
-    # No job should take longer than this, or the others would end and leave cores idle.
-    share_seconds = max(BATCH_SECONDS, 0.5 * sum(s.cost.cpu_seconds for s in suites) / cores)
+    def half_the_time(suites: list[Suite]) -> float:
+        return max(BATCH_SECONDS, sum(suite.cost.cpu_seconds for suite in suites) / cores / 2)
+
+    computing = [suite for suite in suites if suite.lane is Lane.COMPUTE]
     jobs = []
     for batch in batches(suites):
         cost = batch[0].cost
         if batch[0].lane is Lane.COMPUTE:
-            cpu_seconds = sum(suite.cost.cpu_seconds for suite in batch)
-            threads = min(cores, max(2, math.ceil(cpu_seconds / share_seconds)))
-            jobs.append(Job(batch, cores if len(suites) == 1 else threads))
+            threads = math.ceil(sum(s.cost.cpu_seconds for s in batch) / half_the_time(computing))
+            jobs.append(Job(batch, cores if len(suites) == 1 else min(cores, max(2, threads))))
         else:
             copies = 1
-            if batch[0].is_java and len(batch) == 1:
-                copies = math.ceil(cost.seconds / max(share_seconds, 3 * cost.longest_test_seconds))
-                copies = max(1, min(copies, cores // 6))
-            jobs += [Job(batch, THREADS_WITH_A_CLOCK, copies) for _ in range(copies)]
+            if batch[0].is_java and len(batch) == 1 and batch[0].is_recorded:
+                seconds = max(half_the_time(suites), 2 * cost.longest_test_seconds)
+                copies = max(1, min(math.ceil(cost.seconds / seconds), cores // 4))
+            jobs += [Job(batch, 4 if cores >= 12 else 2, copies) for _ in range(copies)]
     return sorted(jobs, key=lambda job: -job.seconds)
 
 
@@ -51,10 +53,10 @@ def batches(suites: list[Suite]) -> list[list[Suite]]:
 
 
 def cores_wanted(job: Job) -> float:
-    """A job with a clock counts for at least two cores, since its needs come in bursts."""
     if job.lane is Lane.COMPUTE:
-        return job.threads
-    return max(2, job.cpu_seconds / max(job.seconds, 1))
+        return 0 if job.is_wide else job.threads
+    # Its needs come in bursts.
+    return max(1.5, job.cpu_seconds / max(job.seconds, 1))
 
 
 def next_job(
@@ -65,17 +67,18 @@ def next_job(
     if any(job.lane is Lane.ALONE for job in running):
         return None
     free_megabytes = megabytes - sum(max(job.megabytes, job.used_megabytes) for job in running)
-    for lane in (Lane.CLOCK, Lane.COMPUTE):
-        job = next((job for job in waiting if job.lane is lane), None)
+    for lane, is_wide in ((Lane.CLOCK, False), (Lane.COMPUTE, True), (Lane.COMPUTE, False)):
+        job = next((job for job in waiting if (job.lane, job.is_wide) == (lane, is_wide)), None)
         if job is None or job.megabytes > free_megabytes:
             continue
         beside = [other for other in running if other.lane is lane]
         wanted = sum(map(cores_wanted, beside))
+        quiet_seconds = time.time() - max((other.started_at for other in beside), default=0)
         if lane is Lane.CLOCK:
-            if not beside or wanted + cores_wanted(job) <= cores:
-                return job
-        elif wanted < 0.75 * cores:
-            return job
-        elif idle_cores >= 1 and all(time.time() - other.started_at > 3 for other in beside):
+            # Most begin by starting a cluster, which is when they need most.
+            fits = wanted + cores_wanted(job) <= SHARE_WITH_A_CLOCK * cores and quiet_seconds > 1
+        else:
+            fits = is_wide or wanted < cores / 2 or (idle_cores >= 1 and quiet_seconds > 2)
+        if fits or not beside:
             return job
     return None

@@ -10,6 +10,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 COSTS = ROOT / ".ci/test-costs.tsv"
 PYTHON_CLIENT = "clients/python"
+SCRIPTS = ("lint", "lint-scripts", "lib/testing/selftest.py")
 
 IS_TEST = re.compile(r"^  @(Test|ParameterizedTest|RepeatedTest|TestFactory|TestTemplate)\b", re.M)
 ONLY_COMPUTES = re.compile(r"\.verification\.(reference|simulator|language|model)\.")
@@ -52,8 +53,7 @@ class Suite:
 
 
 def discover() -> list[Suite]:
-    suites = [Suite("bin", script, script, Lane.COMPUTE) for script in ("lint", "lint-scripts")]
-    suites.append(Suite("bin", "lib/testing/selftest.py", "selftest", Lane.CLOCK))
+    suites = [Suite("bin", script, Path(script).stem, Lane.CLOCK) for script in SCRIPTS]
     for module in re.findall(r"<module>([^</]+)</module>", (ROOT / "pom.xml").read_text()):
         sources = ROOT / module / "src/test/java"
         for file in sorted(sources.rglob("*.java")):
@@ -81,7 +81,9 @@ def lane(java_class: str, source: str) -> Lane:
 def guess_cost(suite: Suite) -> Cost:
     if suite.is_java and suite.module != "verification":
         return Cost(4, 6, 4, 1000)
-    return Cost(60, 120, 60, 2500)
+    if ".endtoend." in suite.target:
+        return Cost(200, 500, 60, 3000)
+    return Cost(60, 120, 60, 2000)
 
 
 def select(suites: list[Suite], words: list[str]) -> list[Suite]:
