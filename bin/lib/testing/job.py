@@ -147,7 +147,7 @@ class Job:
         cpu_seconds = sum(member.cpu_seconds for member in members)
         used, self.seen_cpu_seconds = max(0, cpu_seconds - self.seen_cpu_seconds), cpu_seconds
         # Time spent waiting for a processor is no sign of a hang.
-        wanted = self.lane is Lane.COMPUTE and sum(map(processes.runnable_threads, members))
+        wanted = self.lane is Lane.COMPUTE and processes.runnable_threads(members)
         self.silent_seconds += min(seconds, used / wanted) if wanted else seconds
         if self.silent_seconds > self.patience_seconds() and not self.hang:
             self.hang = f"no test began or ended for {self.silent_seconds:.0f} s\n{self.stacks()}"

@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
-from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -54,12 +54,13 @@ def by_job() -> dict[str, list[Process]]:
     return found
 
 
-def runnable_threads(process: Process) -> int:
-    threads: Iterator[Path] = Path(f"/proc/{process.pid}/task").glob("*/stat")
-    try:
-        return sum(") R " in read(stat) for stat in threads)
-    except OSError:
-        return 0
+def runnable_threads(processes: list[Process]) -> int:
+    count = 0
+    for process in processes:
+        with contextlib.suppress(OSError):
+            threads = Path(f"/proc/{process.pid}/task").iterdir()
+            count += sum(") R " in read(thread / "stat") for thread in threads)
+    return count
 
 
 def command_line(pid: int) -> str:
