@@ -127,7 +127,7 @@ class StartTest {
   @CsvSource({
     "store/parts/1, cluster, earlier release",
     "consensus/log/x/current/log_0-9, cluster, earlier release",
-    "store/parts/1, format-10.cluster-0000000000000001, format version 10",
+    "store/parts/1, format-11.cluster-0000000000000001, format version 11",
     "store/format-2.cluster-0000000000000002, format-2.cluster-0000000000000001, mixes the files"
   })
   void aFolderThatCannotBeReadIsLeftAlone(String one, String other, String reason)

@@ -1,5 +1,6 @@
 package org.accrete.control.api;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
@@ -40,6 +41,21 @@ public record QueryReport(
     Optional<Double> stageSecondsLeft,
     List<String> notes) {
 
+  public List<Stage> stagesByStart() {
+    return stages.stream().sorted(Comparator.comparingDouble(Stage::atSeconds)).toList();
+  }
+
+  /** For how long no stage was running. */
+  public double secondsBetweenStages() {
+    double between = 0;
+    double until = 0;
+    for (Stage stage : stagesByStart()) {
+      between += Math.max(0, stage.atSeconds - until);
+      until = Math.max(until, stage.atSeconds + stage.seconds);
+    }
+    return Math.round(1e3 * (between + Math.max(0, seconds - until))) / 1e3;
+  }
+
   /**
    * One fault that the query met.
    *
@@ -60,6 +76,7 @@ public record QueryReport(
    *
    * @param hubs how many keys it slices
    * @param progress the last wave's view, while the stage runs
+   * @param sealingSeconds the end of {@code seconds}, from the fixpoint on
    */
   public record Stage(
       @Tag(1) String title,
@@ -70,10 +87,20 @@ public record QueryReport(
       @Tag(6) List<Count> joinedByRule,
       @Tag(7) List<Count> rowsByRelation,
       @Tag(8) StageUsage usage,
-      @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {
+      @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress,
+      @Tag(10) double sealingSeconds) {
     public Stage withoutCounts() {
       return new Stage(
-          title, atSeconds, seconds, sealed, hubs, List.of(), List.of(), usage, progress);
+          title,
+          atSeconds,
+          seconds,
+          sealed,
+          hubs,
+          List.of(),
+          List.of(),
+          usage,
+          progress,
+          sealingSeconds);
     }
   }
 

@@ -74,6 +74,9 @@ final class ActiveQuery {
 
   long admittedAtMillis;
 
+  /** When its running stage was first seen sealing. */
+  Optional<Long> sealingSinceMillis = Optional.empty();
+
   /** Whether it was let in as a small query, proved heavy, and had to wait for a place. */
   boolean requeued;
 

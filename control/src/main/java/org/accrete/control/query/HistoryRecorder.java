@@ -78,6 +78,7 @@ final class HistoryRecorder {
   void observe(ActiveQuery run, RunningStage stage) {
     sample(run, stage, false);
     progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
+    progress(stage).ifPresent(seen -> noteSealing(run, seen));
     chargeForHandovers(run, stage);
     chargeForARestart(run, stage);
     boolean caughtUp =
@@ -98,6 +99,15 @@ final class HistoryRecorder {
               recovered(run);
             }
           });
+    }
+  }
+
+  /** A recovery interrupts a seal without ending it, unless facts must fire again. */
+  private void noteSealing(ActiveQuery run, StageProgress seen) {
+    if (seen.phase() == StageProgress.Phase.SEALING && run.sealingSinceMillis.isEmpty()) {
+      run.sealingSinceMillis = Optional.of(workingState.millis());
+    } else if (seen.pending() > 0) {
+      run.sealingSinceMillis = Optional.empty();
     }
   }
 
@@ -227,6 +237,7 @@ final class HistoryRecorder {
       progress(stage).ifPresent(seen -> run.scanCounts.observeSealed(run, stage, seen.pipelines()));
     }
     workingState.put(including(run, stage, sealed, false));
+    run.sealingSinceMillis = Optional.empty();
   }
 
   /** The history as it would be if the running stage ended now. */
@@ -279,7 +290,15 @@ final class HistoryRecorder {
             counts(joined),
             counts(rows),
             progress.map(StageProgress::usage).orElse(StageUsage.NONE),
-            progress.filter(_ -> withProgress));
+            progress.filter(_ -> withProgress),
+            run.sealingSinceMillis
+                .filter(_ ->
+                    state
+                        .find(RunningStage.class, run.id())
+                        .filter(own -> own.id() == stage.id())
+                        .isPresent())
+                .map(since -> history.secondsBetween(since, workingState.millis()))
+                .orElse(0.0));
     return history.withStage(
         status,
         progress.map(StageProgress::joined).orElse(0L),
@@ -325,7 +344,8 @@ final class HistoryRecorder {
                     usage.peakBytes(),
                     usage.hops(),
                     used.plus(storing)),
-                Optional.empty()),
+                Optional.empty(),
+                0),
             costs.stream().mapToLong(Profile.RuleCost::joined).sum(),
             used.networkBytes(),
             used.cpuNanos(),

@@ -24,7 +24,8 @@ final class QueryPhases {
   static WorkPhases of(QueryReport query, double ageSeconds) {
     long totalMillis = millis(query.seconds());
     QueryPhases cut = new QueryPhases(totalMillis);
-    query.stages().forEach(cut::add);
+    // Lost parts are rebuilt during another stage, and count with that.
+    query.stagesByStart().forEach(cut::add);
     if (query.stages().isEmpty()) {
       cut.add("queueing and planning", totalMillis, Activity.WAITING_FOR_WORK);
     } else if (totalMillis - cut.untilMillis < cut.shortestMillis && !cut.phases.isEmpty()) {
@@ -47,7 +48,13 @@ final class QueryPhases {
     } else if (fromMillis - untilMillis >= shortestMillis) {
       add("between stages", fromMillis, Activity.WAITING_FOR_WORK);
     }
-    add(stage.title(), toMillis, Activity.WAITING_FOR_WORK);
+    long sealingMillis = millis(stage.sealingSeconds());
+    if (sealingMillis >= shortestMillis) {
+      add(stage.title(), toMillis - sealingMillis, Activity.WAITING_FOR_WORK);
+      add("sealing " + stage.title(), toMillis, Activity.WAITING_FOR_WORK);
+    } else {
+      add(stage.title(), toMillis, Activity.WAITING_FOR_WORK);
+    }
   }
 
   private void add(String title, long toMillis, Activity waitsFor) {

@@ -28,7 +28,7 @@ import org.accrete.control.port.LastSeen;
  * The files that say what a node's folder is.
  *
  * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
- * format-9.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
+ * format-10.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
  * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
  * mounted or copied by itself. The rest of a {@link LastSeen} is written in the background, to the
  * {@link LastSeenFiles}.
@@ -37,7 +37,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /**
    * Raised with every release that changes anything stored; see docs/internals/storage-format.md.
    */
-  static final int FORMAT_VERSION = 9;
+  static final int FORMAT_VERSION = 10;
 
   private static final int OLDEST_READABLE_VERSION = 2;
 

@@ -181,7 +181,7 @@ class ClusterCreationTest {
   }
 
   private static String marker(long cluster) {
-    return "format-9.cluster-" + HistoryPosition.format(cluster);
+    return "format-10.cluster-" + HistoryPosition.format(cluster);
   }
 
   /** The secret is what makes the cluster, and a second `init` is refused once it is there. */

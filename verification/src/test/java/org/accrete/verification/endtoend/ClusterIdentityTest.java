@@ -238,7 +238,7 @@ class ClusterIdentityTest {
         .script(
             """
             cd cluster/node0/consensus/log && mkdir -p first-%1$s/log && mv *-*-*-*-* first-%1$s/log
-            mv format-* format-9.cluster-0000000000000000
+            mv format-* format-10.cluster-0000000000000000
             cd ../.. && rm -r store last-seen position.* format-* ../credentials/founded
             """
                 .formatted(id))

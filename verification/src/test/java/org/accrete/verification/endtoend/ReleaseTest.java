@@ -79,7 +79,7 @@ class ReleaseTest {
    * Each folder was written by {@code verification/stored-formats/make}, and must not be remade.
    */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9})
+  @ValueSource(ints = {2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aNodesFolderAndABackupInTheReleasedFormatStillOpen(int format) throws Exception {
     shell
         .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
@@ -94,7 +94,7 @@ class ReleaseTest {
       Shell client = shell.with("ACCRETE_CLUSTER", address);
       client.until("cluster status", now -> now.get("ready").asBoolean());
       assertEquals(
-          "format-9\n",
+          "format-10\n",
           shell.script("find data -name 'format-*' | grep -o 'format-[0-9]*' | sort -u").out());
       client.json("query read.dl -D early --dataset kept");
       assertEquals(shell.sortedLines("expected/road.csv"), shell.sortedLines("early/road.csv"));

@@ -311,7 +311,8 @@ final class PromisesTest {
               List.of(),
               List.of(),
               StageUsage.NONE,
-              Optional.empty()));
+              Optional.empty(),
+              0));
     }
     return report(COMPLETE, "", List.of(new QueryReport.Recovery("a crash", 0.5, 1)), stages);
   }
