@@ -5,6 +5,7 @@ import re
 import sys
 import time
 import warnings
+from typing import Optional
 
 from .connection import change, path
 from .errors import QueryCancelled, QueryFailed
@@ -32,7 +33,18 @@ class Query:
 
     def profile(self):
         """A dict for each rule, the costliest first: `rule`, `line`, `seconds`, `rows`, `joined`."""
-        return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
+        return self._connection.json("GET", path("queries", self.id, "profile", time="none"))[
+            "rules"
+        ]
+
+    def time_profile(self, node: Optional[str] = None) -> Optional[dict]:
+        """Where the machines' time went: `phases`, `all` and `machines`, or one `node`'s alone.
+
+        It is `None` if the query was too short to measure. See docs/operations/profiling.md.
+        """
+        only = {} if node is None else {"node": node}
+        target = path("queries", self.id, "profile", **only)
+        return self._connection.json("GET", target, costly=True).get("time")
 
     def wait(self, timeout=math.inf, *, progress=None, explain_empty=True):
         """Returns the `Answer`, or raises `QueryFailed`. On a `TimeoutError` the query goes on.

@@ -1,6 +1,7 @@
 """A query's outputs as numpy arrays and pandas frames."""
 
 from collections.abc import Mapping
+from typing import Optional
 
 from .connection import path
 from .rows import NoSuchName, Rows
@@ -71,7 +72,15 @@ class Answer(_Outputs):
 
     def profile(self):
         """As `Query.profile`."""
-        return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
+        return self._connection.json("GET", path("queries", self.id, "profile", time="none"))[
+            "rules"
+        ]
+
+    def time_profile(self, node: Optional[str] = None) -> Optional[dict]:
+        """As `Query.time_profile`."""
+        from .query import Query
+
+        return Query(self._connection, self.id).time_profile(node)
 
     def why(self, fact: str, *, unfolded: bool = False) -> Explanation:
         """As `Query.why`."""

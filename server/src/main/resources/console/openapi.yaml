@@ -572,7 +572,10 @@ paths:
   /api/v1/queries/{query}/profile:
     parameters: [*query]
     get:
-      summary: The workers' time, the rows derived and the tuples joined, by rule, the costliest first
+      summary: The workers' time, the rows derived and the tuples joined, by rule, and where each machine's time went
+      parameters: &timeParameters
+        - {name: time, in: query, description: "`none` asks no node, and `slices` adds each machine's course", schema: {enum: [none, table, slices], default: table}}
+        - {name: node, in: query, description: Ask only the node with this name, schema: *string}
       responses:
         "200":
           description: The profile so far. An entry with no `line` is work that belongs to no rule.
@@ -584,6 +587,8 @@ paths:
                   id: *string
                   seconds: {type: number}
                   busy_seconds: {type: number}
+                  between_stages_seconds: {type: number, description: "Queueing, planning and the answer's last copies"}
+                  time: {$ref: "#/components/schemas/TimeProfile"}
                   stages: {type: array, items: {type: object}, description: "As in the status of a query"}
                   rules:
                     type: array
@@ -663,6 +668,57 @@ components:
               message: *string
               diagnostics: *diagnostics
   schemas:
+    TimeProfile:
+      type: object
+      description: Absent if the work took less than a tenth of a second. Nodes get three seconds to answer.
+      properties:
+        phases:
+          type: array
+          items: &phaseTime
+            type: object
+            properties:
+              title: *string
+              at_seconds: {type: number}
+              seconds: {type: number}
+              slices: {type: integer, description: How many of each machine's equal slices belong to it}
+              finished:
+                type: object
+                description: When half, 90% and all of the machines had finished, since the phase began
+                properties: {half_seconds: {type: number}, most_seconds: {type: number}, last_seconds: {type: number}}
+              shares: &timeShares
+                type: object
+                description: Fractions of the processors' time. Those of a phase end when 90% had finished.
+                properties:
+                  computing: {type: number}
+                  sending: {type: number}
+                  disk: {type: number}
+                  upkeep: {type: number}
+                  stolen: {type: number}
+                  waiting: {type: number}
+                  waiting_for: {type: object, additionalProperties: {type: number}, description: "By cause: work, credit, checkpoint, input, recovery and copy"}
+              traffic: &traffic
+                type: object
+                description: Of one machine, or of the mean machine
+                properties: {frames: *integer, sent_bytes: *integer, relayed_bytes: *integer, checkpoint_bytes: *integer, written_bytes: *integer, rows_per_vector: *integer}
+              stragglers:
+                type: array
+                description: Up to five machines that held the others up, the worst first
+                items:
+                  type: object
+                  properties: {node: *string, reason: {enum: [slower_machine, spared, more_work, disk, upkeep, input, waiting]}, why: *string}
+        all: *phaseTime
+        machines:
+          type: array
+          items:
+            type: object
+            properties:
+              node: *string
+              finished_seconds: {type: array, items: {type: number}, description: For each phase}
+              shares: *timeShares
+              traffic: *traffic
+              slices: {type: array, items: {type: array, items: *integer}, description: "Six percentages each, in the order of `shares`"}
+        unrecorded: {type: array, items: *string, description: "Nodes that did not answer, or have no record of that time"}
+        shared: {type: number, description: "The fraction of the time in which other stages or loads ran too, and are included"}
     Diagnostic:
       type: object
       properties: {file: *string, line: *integer, column: *integer, length: *integer, message: *string, remedy: *string, text: *string}

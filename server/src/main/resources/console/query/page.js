@@ -5,6 +5,7 @@ import { badge, button, card, h, patch } from "../dom.js";
 import { copyQuery, draft } from "../editor/draft.js";
 import { bytes, count, hasEnded, seconds } from "../units.js";
 import { inputs } from "./inputs.js";
+import { machinesCard } from "./machines.js";
 import { profile } from "./profile.js";
 import { results } from "./results.js";
 import { tracks } from "./tracks.js";
@@ -16,6 +17,7 @@ export function queryPage(id) {
   const why = whyCard(id);
   const outputs = results(id, why.offer);
   const timeline = tracks();
+  const machines = machinesCard(async () => (await get(`queries/${id}/profile?time=slices`)).time);
   let settled = false;
   let submission;
 
@@ -37,7 +39,7 @@ export function queryPage(id) {
     const query = await get(`queries/${id}`);
     const [series, costs] = await Promise.all([
       get(`queries/${id}/timeline`),
-      get(`queries/${id}/profile`),
+      get(`queries/${id}/profile?time=none`),
     ]);
     submission ??= await get(`queries/${id}/submission`);
     cancel.hidden = hasEnded(query);
@@ -54,6 +56,7 @@ export function queryPage(id) {
     outputs.update(query);
     why.element.hidden = query.state !== "complete";
     if (!given.hasChildNodes()) patch(given, await inputs(submission));
+    await machines.refresh(hasEnded(query));
     settled = hasEnded(query);
   }
 
@@ -68,6 +71,7 @@ export function queryPage(id) {
     card("Results", outputs.element),
     why.element,
     card("Time of all workers, rows derived and tuples joined, by rule", rules),
+    machines.element,
   );
   return { title: `Query ${id}`, element, refresh };
 }

@@ -315,7 +315,13 @@ public final class Client {
   }
 
   public QueryProfile profile(String query) {
-    return connection.call(ApiRequest.get(path(query) + "/profile"), QueryProfile.class);
+    return profile(query, Optional.empty());
+  }
+
+  /** The same, with the time of one node only if that is given. */
+  public QueryProfile profile(String query, Optional<String> node) {
+    String target = path(query) + "/profile" + node.map(name -> "?node=" + escape(name)).orElse("");
+    return connection.call(ApiRequest.get(target).asCostly(), QueryProfile.class);
   }
 
   /** Deletes an ended query, with its answer. */

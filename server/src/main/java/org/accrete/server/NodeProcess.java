@@ -210,7 +210,8 @@ public final class NodeProcess implements AutoCloseable {
             obstacle,
             nodeRuntime.threads()::longestStep,
             nodeRuntime.node()::takeRollCall,
-            nodeRuntime.node()::isSick);
+            nodeRuntime.node()::isSick,
+            nodeRuntime.node().time()::read);
     api.complete(
         new HttpApi(
             nodeRuntime.node().service(),

@@ -178,6 +178,8 @@ class SafetyTest {
         InProcessCluster.text(nodes.send(0, nodes.operator(), "GET", "/metrics", NOTHING));
     assertTrue(metrics.contains("\naccrete_nodes{state=\"up\"} 1.0\n"), metrics);
     assertTrue(metrics.contains("\nprocess_cpu_seconds_total "), metrics);
+    assertTrue(metrics.contains("\naccrete_node_processor_seconds_total{activity=\"stolen\"} "));
+    assertTrue(metrics.contains("\naccrete_node_frames_total "), metrics);
   }
 
   private static String mint(String analyst) throws Exception {

@@ -10,13 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param busySeconds of all workers together
  * @param rules the costliest first
  * @param stages in the order in which they ran
+ * @param betweenStagesSeconds in which no stage ran: queueing, planning and the last copies
+ * @param time absent if it was not wanted, or the query was too short to measure
  */
 public record QueryProfile(
     String id,
     double seconds,
     double busySeconds,
     List<Line> rules,
-    List<QueryStatus.Stage> stages) {
+    List<QueryStatus.Stage> stages,
+    double betweenStagesSeconds,
+    @Nullable TimeProfile time) {
   /**
    * One rule as it was written, or work that belongs to no rule.
    *

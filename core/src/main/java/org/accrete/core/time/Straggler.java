@@ -1,9 +1,9 @@
 package org.accrete.core.time;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -13,8 +13,7 @@ import org.accrete.core.env.NodeId;
  * @param share of its time that went on the reason
  * @param usualShare the same of the other machines
  */
-public record Straggler(
-    NodeId node, Reason reason, double share, double usualShare, long finishedMillis) {
+public record Straggler(NodeId node, Reason reason, double share, double usualShare) {
   private static final int MOST_NAMED = 5;
 
   /** Readings are a tenth of a second apart, so shorter phases show nothing of one machine. */
@@ -26,6 +25,8 @@ public record Straggler(
   /** What the machine spent more of its time on than the others did. */
   public enum Reason {
     SLOWER_MACHINE(Activity.STOLEN),
+    /** A slower machine that had little to do, as when its partitions were moved to others. */
+    SPARED(Activity.STOLEN),
     MORE_WORK(Activity.COMPUTING, Activity.SENDING),
     DISK(Activity.DISK),
     UPKEEP(Activity.UPKEEP),
@@ -49,35 +50,39 @@ public record Straggler(
     private double shareIn(Shares shares) {
       return activities.stream().mapToDouble(shares::share).sum();
     }
+
+    private double excess(Shares own, Shares others) {
+      return shareIn(own) - shareIn(others);
+    }
   }
 
   private record Suspect(Straggler straggler, double excess) {}
 
+  /** A slow machine that was spared is named only for the {@code whole} work. */
   static List<Straggler> among(
-      Phase phase, List<NodeId> nodes, List<TimeTable.Part> parts, Shares all, long halfMillis) {
+      Phase phase, boolean whole, List<NodeId> nodes, List<TimeTable.Part> parts, long halfMillis) {
     if (nodes.size() < 2 || phase.millis() < SHORTEST_PHASE_MILLIS) {
       return List.of();
     }
+    Shares all = Shares.sum(parts.stream().map(TimeTable.Part::shares).toList());
     List<Suspect> suspects = new ArrayList<>();
     for (int i = 0; i < nodes.size(); i++) {
       Shares own = parts.get(i).shares();
       Shares others = all.less(own);
       long finishedMillis = parts.get(i).finishedMillis();
       double recorded = own.millis() / phase.millis();
-      double held = recorded * (Reason.WAITING.shareIn(others) - Reason.WAITING.shareIn(own));
+      double held = -recorded * Reason.WAITING.excess(own, others);
+      double lost = recorded * Reason.SLOWER_MACHINE.excess(own, others);
       double late = (double) (finishedMillis - halfMillis) / phase.millis();
-      // A machine that had finished held nobody up, whatever else took its processors.
-      if (late > -LEAST_EXCESS && Math.max(held, late) >= LEAST_EXCESS) {
-        Reason reason = reason(own, others, held);
-        suspects.add(
-            new Suspect(
-                new Straggler(
-                    nodes.get(i),
-                    reason,
-                    reason.shareIn(own),
-                    reason.shareIn(others),
-                    finishedMillis),
-                held + Math.max(0, late)));
+      Reason reason = reason(own, others, held, lost, late);
+      boolean named =
+          reason == Reason.SPARED
+              ? whole
+              : late > -LEAST_EXCESS && Math.max(Math.max(held, lost), late) >= LEAST_EXCESS;
+      if (named) {
+        Straggler straggler =
+            new Straggler(nodes.get(i), reason, reason.shareIn(own), reason.shareIn(others));
+        suspects.add(new Suspect(straggler, Math.max(held, lost) + Math.max(0, late)));
       }
     }
     return suspects.stream()
@@ -87,11 +92,16 @@ public record Straggler(
         .toList();
   }
 
-  private static Reason reason(Shares own, Shares others, double held) {
-    return held < LEAST_EXCESS / 3
-        ? Reason.WAITING
-        : Arrays.stream(Reason.values())
-            .max(Comparator.comparingDouble(each -> each.shareIn(own) - each.shareIn(others)))
-            .orElseThrow();
+  private static Reason reason(Shares own, Shares others, double held, double lost, double late) {
+    boolean didLittle = own.share(Activity.COMPUTING) < others.share(Activity.COMPUTING) / 2;
+    if (lost >= LEAST_EXCESS && (didLittle || late <= -LEAST_EXCESS)) {
+      return Reason.SPARED;
+    } else if (Math.max(held, lost) < LEAST_EXCESS / 3) {
+      return Reason.WAITING;
+    }
+    return Stream.of(
+            Reason.SLOWER_MACHINE, Reason.MORE_WORK, Reason.DISK, Reason.UPKEEP, Reason.INPUT)
+        .max(Comparator.comparingDouble(each -> each.excess(own, others)))
+        .orElseThrow();
   }
 }

@@ -152,8 +152,10 @@ public final class TimeMeter {
     long onDisk = spend(Activity.DISK, Math.min(free, ownIoWait));
     free -= onDisk;
 
-    // A process that is stopped or throttled leaves processors idle, so its stalls count too.
-    long lost = Math.max(free - takeIdle(now, onDisk, free, owned), stalled - others - onDisk);
+    // A process that is stopped or throttled leaves processors idle, so its stalls count too,
+    // unless its own other threads caused them. They do so less with processors to spare.
+    long displaced = others * owned / now.processors();
+    long lost = Math.max(free - takeIdle(now, onDisk, free, owned), stalled - displaced - onDisk);
     free -= spend(Activity.STOLEN, Math.min(free, lost));
     splitWaiting(free, workers * elapsedNanos - wanted);
   }

@@ -105,7 +105,7 @@ public record TimeTable(
             present.stream()
                 .map(machine -> Shares.of(machine.times.get(index), phase, untilMillis))
                 .toList());
-    return row(phase, present, parts, shares);
+    return row(phase, false, present, parts, shares);
   }
 
   private static Row whole(WorkPhases work, List<Row> rows, List<Machine> machines) {
@@ -120,10 +120,11 @@ public record TimeTable(
         shares.add(Shares.of(machine.times.get(i), phase, untilMillis - phase.fromMillis()));
       }
     }
-    return row(new Phase("all", 0, toMillis), machines, parts, Shares.sum(shares));
+    return row(new Phase("all", 0, toMillis), true, machines, parts, Shares.sum(shares));
   }
 
-  private static Row row(Phase phase, List<Machine> machines, List<Part> parts, Shares shares) {
+  private static Row row(
+      Phase phase, boolean whole, List<Machine> machines, List<Part> parts, Shares shares) {
     long halfMillis = finished(parts, 0.5);
     Part all = Part.sum(finished(parts, 1), parts);
     List<NodeId> nodes = machines.stream().map(Machine::node).toList();
@@ -135,7 +136,7 @@ public record TimeTable(
         all.finishedMillis,
         shares,
         all,
-        Straggler.among(phase, nodes, parts, all.shares, halfMillis));
+        Straggler.among(phase, whole, nodes, parts, halfMillis));
   }
 
   /** When this fraction of the machines had finished. */

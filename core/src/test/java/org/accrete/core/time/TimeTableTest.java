@@ -63,6 +63,22 @@ class TimeTableTest {
   }
 
   @Test
+  void aSlowMachineWhoseWorkWasTakenAwayIsNamedOnce() {
+    TimeTable table =
+        table(
+            ONE_PHASE,
+            n ->
+                new FakeMachine()
+                    .run(10_000, n == 4 ? new Load(0, 0, 0, 0, 0.7) : Load.computing(1.8), 1L));
+    assertEquals(List.of(), table.rows().getFirst().stragglers());
+    assertEquals(
+        List.of("node4 SPARED"),
+        table.whole().stragglers().stream()
+            .map(each -> each.node() + " " + each.reason())
+            .toList());
+  }
+
+  @Test
   void evenMachinesHoldNobodyUp() {
     TimeTable table =
         table(ONE_PHASE, n -> new FakeMachine().run(10_000, Load.computing(1 + n / 100.0), 1L));

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.accrete.control.api.Attendance;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
@@ -32,7 +33,8 @@ public record LocalNode(
     Supplier<Optional<String>> obstacle,
     Supplier<Duration> longestStep,
     Supplier<CompletableFuture<Attendance>> rollCall,
-    BooleanSupplier sick) {
+    BooleanSupplier sick,
+    Supplier<TimeMeter.Reading> time) {
   String withObstacle(String message) {
     return message + obstacle.get().map(why -> "; " + why).orElse("");
   }

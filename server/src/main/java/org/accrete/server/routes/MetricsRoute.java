@@ -79,6 +79,7 @@ final class MetricsRoute {
         cluster(await(report)).forEach(metrics::metricSnapshot);
         Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
         node().forEach(metrics::metricSnapshot);
+        TimeMetrics.of(localNode.time().get()).forEach(metrics::metricSnapshot);
         queries(request.awaitListing(room -> by(deadline, service.queries(room))))
             .forEach(metrics::metricSnapshot);
         answers = 1;

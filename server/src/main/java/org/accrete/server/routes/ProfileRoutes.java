@@ -14,16 +14,16 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.env.NodeId;
 
-/** Where a query's time went: by rule, and over time. */
+/** Where a query's time went: by rule, by machine, and over time. */
 record ProfileRoutes(ClusterService service) {
   void addTo(RouteTable routeTable) {
-    routeTable.add(
-        "GET", "/api/v1/queries/{query}/profile", request -> profile(request.id("query")));
+    routeTable.add("GET", "/api/v1/queries/{query}/profile", this::profile);
     routeTable.add(
         "GET", "/api/v1/queries/{query}/timeline", request -> timeline(request.id("query")));
   }
 
-  private QueryProfile profile(long query) {
+  private QueryProfile profile(RouteRequest request) {
+    long query = request.id("query");
     Profile profile = await(service.profile(query));
     List<QueryProfile.Line> lines = new ArrayList<>();
 
@@ -39,7 +39,9 @@ record ProfileRoutes(ClusterService service) {
         status.seconds(),
         profile.busyNanos() / 1e9,
         lines,
-        status.stages().stream().map(QueryResponses::stage).toList());
+        status.stages().stream().map(QueryResponses::stage).toList(),
+        status.secondsBetweenStages(),
+        TimeResponses.survey(service, request, () -> await(service.phases(query))).orElse(null));
   }
 
   private QueryTimeline timeline(long query) {

@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.time.ProcessorUse;
+import org.accrete.core.time.TimeMeter;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
@@ -32,7 +35,9 @@ final class LoneRoutes {
         Optional::empty,
         () -> Duration.ZERO,
         CompletableFuture::new,
-        () -> false);
+        () -> false,
+        new TimeMeter(1, () -> 0, () -> ProcessorUse.ofComputing(0, 0), () -> ResourceUsage.NONE)
+            ::read);
   }
 
   static ClusterService leader(InvocationHandler answers) {

@@ -1,23 +1,30 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.TextTable;
+import org.accrete.cli.terminal.TimeReport;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "profile",
-    description = "Show what each of a query's rules and stages cost.",
+    description = "Show where a query's time went, by rule, stage and machine.",
     footer =
         """
 
         TIME adds up all workers, so it can exceed the query's own. ROWS are those that the rule
         derived, repeats included. Work that belongs to no rule is in brackets.
         A stage's CPU, NETWORK and DISK count all that the nodes did for it, copies included.
+
+        Each phase shows when HALF, 90%% and the LAST of the machines had finished, and what
+        their processors did until 90%% had. STOLEN is time that a node could not have, because
+        it was stopped, or other processes or tenants took it.
 
         Example:
           accrete profile 7\
@@ -26,9 +33,12 @@ public final class ProfileCommand extends Subcommand {
   @Parameters(paramLabel = "ID", description = QUERY_ID)
   private String query;
 
+  @Option(names = "--node", paramLabel = "NODE", description = "Show this node's phases alone.")
+  private Optional<String> node = Optional.empty();
+
   @Override
   public Integer call() throws IOException {
-    QueryProfile profile = connect().profile(query);
+    QueryProfile profile = connect().profile(query, node);
     TextTable grid = new TextTable().row("TIME", "SHARE", "ROWS", "JOINED", "LINE", "RULE");
     for (QueryProfile.Line line : profile.rules()) {
       grid.row(
@@ -40,13 +50,18 @@ public final class ProfileCommand extends Subcommand {
           line.line() == null ? "(" + line.rule() + ")" : line.rule());
     }
     String total =
-        "Query %s: %s since submission, %s of workers' time.\n"
-            .formatted(profile.id(), time(profile.seconds()), time(profile.busySeconds()));
+        "Query %s: %s since submission, %s of it outside stages, %s of workers' time.\n"
+            .formatted(
+                profile.id(),
+                time(profile.seconds()),
+                time(profile.betweenStagesSeconds()),
+                time(profile.busySeconds()));
+    String machines = profile.time() == null ? "" : "\n" + TimeReport.of(profile.time());
     return done(
         profile,
         profile.rules().isEmpty()
             ? total + "No rule has run."
-            : total + grid + "\n" + stages(profile));
+            : total + grid + "\n" + stages(profile) + machines);
   }
 
   private static TextTable stages(QueryProfile profile) {
