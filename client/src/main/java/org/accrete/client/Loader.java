@@ -56,6 +56,7 @@ public final class Loader {
   private final ProgressListener progress;
   private final AtomicLong blocks = new AtomicLong();
   private final AtomicLong rows = new AtomicLong();
+  private final AtomicInteger repeats = new AtomicInteger();
   private final Map<String, Task> tasksBySplit = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable ClusterError> abortedFor = new AtomicReference<>();
 
@@ -204,11 +205,21 @@ public final class Loader {
   private void storeShares(String load, List<Share> shares) {
     List<Jobs> groups = shares.stream().map(share -> jobsOf(load, share)).toList();
     int threads = groups.stream().mapToInt(Jobs::threads).sum();
-    storeAll(load, groups, status -> runAgain(status.lostSplits(), threads));
+    boolean anyNodeWillDo = shares.stream().allMatch(share -> share.nodes() == connection);
+    storeAll(
+        load,
+        groups,
+        status -> {
+          List<String> splits = new ArrayList<>(status.lostSplits());
+          if (anyNodeWillDo && status.slowSplits() != null) {
+            splits.addAll(status.slowSplits());
+          }
+          runAgain(splits, threads);
+        });
   }
 
   private Jobs jobsOf(String load, Share share) {
-    int atOnce = ParallelJobs.remoteTasks(share.workers());
+    int atOnce = ParallelJobs.remoteTasks(share.workers(), share.tasks().size());
     // A task goes where the last one has just ended, so that no node waits for a slower one.
     Queue<Integer> freeTurns =
         new ConcurrentLinkedQueue<>(IntStream.range(0, atOnce).boxed().toList());
@@ -333,7 +344,7 @@ public final class Loader {
         threads,
         job -> {
           Task task = Objects.requireNonNull(tasksBySplit.get(splits.get(job)));
-          task.nodes().call(task.request(), job);
+          task.nodes().call(task.request(), repeats.getAndIncrement());
         });
   }
 

@@ -20,6 +20,7 @@ import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.HealthMessage;
+import org.accrete.control.pass.PassRunner;
 import org.accrete.control.planning.PlannerWarmUp;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
@@ -50,6 +51,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.runtime.Engine;
 import org.accrete.runtime.fused.FusedEngine;
+import org.accrete.runtime.pass.PassContext;
 import org.accrete.storage.Storage;
 
 /**
@@ -78,6 +80,8 @@ public final class Node implements Network.Receiver {
   private final TimeSurvey timeSurvey;
   private final Engine engine;
   private final FusedEngine fusedEngine;
+  private final PassRunner passes;
+  private final Compactor compactor;
   private final PeerMonitor peerMonitor;
   private final HealthMonitor health;
   private final TreeNode treeNode;
@@ -206,7 +210,7 @@ public final class Node implements Network.Receiver {
             scheduler,
             treeRouter,
             mailbox);
-    Compactor compactor =
+    compactor =
         new Compactor(
             self.id(),
             leaderClient,
@@ -217,6 +221,21 @@ public final class Node implements Network.Receiver {
                 heap,
                 RunLimits.forVectorsOf(settings.tuning().limits().vectorRows()),
                 storage));
+    passes =
+        new PassRunner(
+            new PassContext(
+                self.id(),
+                self.workers(),
+                settings.tuning().limits(),
+                scheduler,
+                watched,
+                engine.memory(),
+                heap,
+                storage,
+                meter),
+            leaderClient::ask,
+            mailbox);
+    BlockUploader uploader = new BlockUploader(leaderClient, scheduler, memory, storage, meter);
     dispatcher =
         new StateDispatcher(
             self,
@@ -226,7 +245,7 @@ public final class Node implements Network.Receiver {
             storage,
             router,
             new UsageReporter(meter, scheduler, timings),
-            compactor);
+            List.of(compactor::follow, passes::follow, uploader::follow));
     timeSurvey =
         new TimeSurvey(
             self.id(),
@@ -240,7 +259,7 @@ public final class Node implements Network.Receiver {
     service =
         new Gateway(
             leaderClient,
-            new BlockUploader(leaderClient, scheduler, memory, storage, meter),
+            uploader,
             new DistinctRowCounter(leaderClient, scheduler, memory, heap, storage),
             timeSurvey,
             storage,
@@ -335,6 +354,7 @@ public final class Node implements Network.Receiver {
       case LINK_CHECKS, FACT_LINK_CHECKS, URGENT_LINK_CHECKS -> health.check(from, frame);
       case CONTROL, LARGE_REPLIES -> mailbox.execute(() -> open(from, frame));
       case PARTS -> storage.receive(from, frame);
+      case RANGES -> passes.receive(from, frame);
       case SMALL_QUERIES -> fusedEngine.receive(from, frame);
       default -> engine.receive(from, traffic, frame);
     }
@@ -458,6 +478,8 @@ public final class Node implements Network.Receiver {
     public int step() {
       int done = mailbox.run(TASKS_PER_STEP);
       dispatcher.step();
+      compactor.step();
+      passes.step();
       lifecycle.step();
       lifecycle.reasonNotToLead().ifPresent(Node.this::keptOut);
       treeNode.step();

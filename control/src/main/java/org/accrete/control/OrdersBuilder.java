@@ -89,7 +89,13 @@ final class OrdersBuilder {
     Map<Long, List<Part>> committed = new LinkedHashMap<>();
     state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
     Set<Long> staged = new TreeSet<>(state.uncopiedTables());
-    state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
+    for (LoadEntry load : state.all(LoadEntry.class)) {
+      staged.addAll(load.stagedTables());
+      // Such blocks stay where they were made, so no node is to fetch one or give one up.
+      load.stagedTables()
+          .forEach(table ->
+              committed.computeIfPresent(table, (_, blocks) -> blocks.isEmpty() ? blocks : null));
+    }
     return new Manifest(
         version,
         placement,

@@ -10,7 +10,6 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.accrete.control.api.ClusterPolicy;
-import org.accrete.control.gateway.Compactor;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
@@ -48,7 +47,7 @@ final class StateDispatcher {
   private final Storage storage;
   private final Router router;
   private final UsageReporter usage;
-  private final Compactor compactor;
+  private final List<Consumer<Catalogue>> followers;
   private OrdersBuilder ordersBuilder = new OrdersBuilder(new Catalogue().view());
   private ClusterView view = ordersBuilder.view();
   private volatile Manifest manifest = Manifest.UNKNOWN;
@@ -72,8 +71,8 @@ final class StateDispatcher {
       Storage storage,
       Router router,
       UsageReporter usage,
-      Compactor compactor) {
-    this.compactor = compactor;
+      List<Consumer<Catalogue>> followers) {
+    this.followers = followers;
     this.self = self;
     this.treeNode = treeNode;
     this.engine = engine;
@@ -135,7 +134,7 @@ final class StateDispatcher {
       dispatchedVersion = sharedState.version();
       dispatch(sharedState.state());
     }
-    compactor.step();
+
     ReplicaReport holdings = storage.report();
     if (admitted && holdings.version() >= reportFromVersion) {
       report(holdings);
@@ -177,7 +176,7 @@ final class StateDispatcher {
     storage.keepBelow(
         state.find(LostDecisions.class, 0).map(LostDecisions::firstOwnTable).orElse(0L));
     storage.update(manifest);
-    compactor.follow(state);
+    followers.forEach(follower -> follower.accept(state));
     storage.identifyStages(
         state.stagesAndRebuilds().stream()
             .collect(Collectors.toMap(RunningStage::id, RunningStage::term)));

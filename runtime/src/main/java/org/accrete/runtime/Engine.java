@@ -225,6 +225,11 @@ public final class Engine implements Network.Receiver {
     }
   }
 
+  /** All of the node's memory off the heap, which passes share with stages. */
+  public MemoryPool memory() {
+    return memory;
+  }
+
   /** How this node could make its own copy of a part that a running stage seals. */
   public Optional<PartRecipe> recipeFor(Part part) {
     return assignments.values().stream()

@@ -23,7 +23,6 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.PartStorage;
-import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.PartLease;
@@ -187,9 +186,7 @@ public final class Storage implements PartStorage {
 
   @Override
   public void discard(Part run) {
-    if (TemporaryRuns.contains(run)) {
-      io.post(() -> local.remove(run));
-    }
+    io.post(() -> agent.discard(run));
   }
 
   private CompletableFuture<DurablePart> upload(UploadRequest request) {

@@ -12,6 +12,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartRecipe;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.DownloadScheduler;
@@ -175,6 +176,12 @@ final class StorageAgent implements Agent {
 
   void demand(Part part) {
     fetcher.demand(part);
+  }
+
+  void discard(Part part) {
+    if (TemporaryRuns.contains(part) || (view.isStaged(part) && !view.isCommitted(part))) {
+      local.remove(part);
+    }
   }
 
   void suspect(Part part) {

@@ -72,11 +72,15 @@ public record LoadApi(String id) {
    *
    * @param lostBlocks what {@code lostSplits} says, for a client that has sent the blocks itself:
    *     their numbers, by relation
+   * @param slowSplits those whose nodes lag, and which are worth running again on any other
    */
   public record Clustering(
-      boolean ended, List<String> lostSplits, @Nullable Map<String, List<Integer>> lostBlocks) {
+      boolean ended,
+      List<String> lostSplits,
+      @Nullable Map<String, List<Integer>> lostBlocks,
+      @Nullable List<String> slowSplits) {
     public Clustering(boolean ended, List<String> lostSplits) {
-      this(ended, lostSplits, null);
+      this(ended, lostSplits, null, null);
     }
 
     /** Of all relations together. */

@@ -1,12 +1,10 @@
 package org.accrete.compiler.planner;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.StoredNames;
@@ -18,15 +16,12 @@ import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.core.plan.ColumnRanges;
-import org.accrete.core.plan.Source;
-import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
- * Plans the stages that give rows the layout of a stored relation: those of a load's blocks, or of
- * segments that lie otherwise. Each is an ordinary index build.
+ * Chooses the layout of a stored relation, and plans the stages that give it to segments that lie
+ * otherwise. Each is an ordinary index build.
  */
 public final class ClusteringPlanner {
   /** In the place of a column, leaves the choice to {@link Layouts}. */
@@ -37,12 +32,8 @@ public final class ClusteringPlanner {
 
   private ClusteringPlanner() {}
 
-  /**
-   * {@code keys} gives the position of each stored relation's key, and {@code excluded} the rows
-   * that its segments are to lose.
-   */
-  public static NextAction next(
-      Map<String, Integer> keys, Map<String, ColumnRanges> excluded, PlanningContext context) {
+  /** {@code keys} gives the position of each stored relation's key. */
+  public static NextAction next(Map<String, Integer> keys, PlanningContext context) {
     Map<String, Index> indexes = new TreeMap<>();
     for (Map.Entry<String, Integer> each : keys.entrySet()) {
       String relation = each.getKey();
@@ -67,7 +58,7 @@ public final class ClusteringPlanner {
               each.getValue(),
               context));
     }
-    return build(indexes, excluded, context);
+    return build(indexes, context);
   }
 
   private static String defineDifference(
@@ -81,8 +72,7 @@ public final class ClusteringPlanner {
     return worklist.define(Definition.of(Merge.SET, List.of(live)).stored());
   }
 
-  private static NextAction build(
-      Map<String, Index> indexes, Map<String, ColumnRanges> excluded, PlanningContext context) {
+  private static NextAction build(Map<String, Index> indexes, PlanningContext context) {
 
     Map<String, Table> answers = new TreeMap<>();
     StageBuilder stage = new StageBuilder();
@@ -94,13 +84,7 @@ public final class ClusteringPlanner {
       if (built != null) {
         answers.put(each.getKey(), built);
       } else if (columns < COLUMNS_PER_STAGE && stage.hasRoomFor(index, memoryBytes)) {
-        stage.build(
-            index,
-            source ->
-                filters(
-                    source,
-                    context.stored().getOrDefault(StoredNames.toCluster(each.getKey()), List.of()),
-                    Optional.ofNullable(excluded.get(each.getKey()))));
+        stage.build(index);
         columns += 1 + index.columns().size();
       }
     }
@@ -109,14 +93,12 @@ public final class ClusteringPlanner {
         : new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
   }
 
-  /** A relation's first table is the load's blocks, which lose nothing. */
-  private static List<Step> filters(
-      Source source, List<Table> tables, Optional<ColumnRanges> excluded) {
-
-    return excluded.isEmpty()
-            || (source instanceof Source.Scan scan && scan.table() == tables.getFirst().id())
-        ? List.of()
-        : List.of(excluded.get().excluding());
+  /**
+   * How these tables' rows are to lie, as one segment beside the {@code rest} of their relation.
+   */
+  public static Table layoutOf(
+      List<Table> tables, List<Table> rest, int key, PlanningContext context) {
+    return indexOf("", tables, rest, key, context).table();
   }
 
   private static Index indexOf(
@@ -134,14 +116,9 @@ public final class ClusteringPlanner {
             .map(Layouts.Layout::of)
             .map(current -> areNew ? layouts.forAppendTo(current) : current)
             .orElseGet(layouts::forNewRelation);
-    Collection<List<Table>> blocksThenSegments =
-        tables.stream()
-            .collect(
-                Collectors.groupingBy(
-                    table -> table.span().isPresent(), TreeMap::new, Collectors.toList()))
-            .values();
+
     return Index.unbuilt(
-        statsOfUnions(relation, blocksThenSegments, context),
+        statsOf(relation, tables, context),
         Lists.upTo(all.types().size()),
         layout.key(),
         _ -> layout.route());
@@ -149,18 +126,11 @@ public final class ClusteringPlanner {
 
   private static RelationStats statsOf(
       String relation, List<Table> tables, PlanningContext context) {
-    return statsOfUnions(relation, List.of(tables), context);
-  }
-
-  private static RelationStats statsOfUnions(
-      String relation, Collection<List<Table>> unions, PlanningContext context) {
-    List<Table> tables = unions.stream().map(each -> Table.union(each).asLoaded()).toList();
+    Table union = Table.union(tables).asLoaded();
     return new RelationStats(
         relation,
-        tables.getFirst().types(),
-        tables.stream()
-            .<RelationSource>map(each -> RelationSource.OfTable.whole(each, Optional.empty()))
-            .toList(),
+        union.types(),
+        List.of(RelationSource.OfTable.whole(union, Optional.empty())),
         context);
   }
 }

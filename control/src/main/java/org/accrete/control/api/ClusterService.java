@@ -65,7 +65,13 @@ public interface ClusterService {
    *
    * @param block not negative, and the block's own within its relation; gaps are allowed
    */
-  CompletableFuture<Void> putBlock(
+  default CompletableFuture<Void> putBlock(
+      Caller caller, long load, String relation, int block, RowBlock rows) {
+    return writeBlock(caller, load, relation, block, rows).thenCompose(WrittenBlock::recorded);
+  }
+
+  /** The same in two steps, so that a reader can go on while the leader records the block. */
+  CompletableFuture<WrittenBlock> writeBlock(
       Caller caller, long load, String relation, int block, RowBlock rows);
 
   /**

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Links;
-import org.accrete.core.plan.ColumnRanges;
+import org.accrete.core.wire.RetiredTags;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -24,8 +24,8 @@ import org.accrete.core.wire.Tag;
  * @param replace whether the outputs take the place of saved relations of the same names
  * @param clusterKeys if there are any, the query is the leader's own: it has no rules, and its
  *     answers are these relations, each clustered by the column at this position
- * @param excluded by relation, the stored rows that such a query leaves out
  */
+@RetiredTags(12)
 public record QueryRequest(
     @Tag(1) String requestId,
     @Tag(2) String programName,
@@ -37,8 +37,7 @@ public record QueryRequest(
     @Tag(8) long quotaBytes,
     @Tag(9) boolean replace,
     @Tag(10) Map<String, Integer> clusterKeys,
-    @Tag(11) Invocation invocation,
-    @Tag(12) Map<String, ColumnRanges> excluded) {
+    @Tag(11) Invocation invocation) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
@@ -67,13 +66,11 @@ public record QueryRequest(
         quotaBytes,
         false,
         Map.of(),
-        Invocation.NONE,
-        Map.of());
+        Invocation.NONE);
   }
 
   /** The query with which the leader clusters some relations. */
-  public static QueryRequest clustering(
-      String title, Map<String, Integer> keys, Map<String, ColumnRanges> excluded) {
+  public static QueryRequest clustering(String title, Map<String, Integer> keys) {
     return new QueryRequest(
         "",
         title,
@@ -85,8 +82,7 @@ public record QueryRequest(
         0,
         false,
         keys,
-        Invocation.NONE,
-        excluded);
+        Invocation.NONE);
   }
 
   /** Refuses a program that is too long, before any time is spent on it. */
@@ -125,8 +121,7 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation.renaming(rename),
-        excluded);
+        invocation.renaming(rename));
   }
 
   /** What its stored relations were linked with. The other options are part of its text. */
@@ -157,8 +152,7 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation,
-        excluded);
+        invocation);
   }
 
   public QueryRequest withoutFacts() {
@@ -173,7 +167,6 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation,
-        excluded);
+        invocation);
   }
 }

@@ -3,7 +3,6 @@ package org.accrete.control.data;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
-import org.accrete.core.plan.ColumnRanges;
 
 /** Clusters rows by a query, so that the work is scheduled and recovered like any other. */
 public interface ClusteringQueries {
@@ -13,15 +12,13 @@ public interface ClusteringQueries {
    * @param rest the relation's other segments
    * @param removed the tombstones of those tables
    * @param key the column that its owner chose
-   * @param excluded rows to leave out of those tables that are segments already
    */
   record Job(
       String relation,
       List<Long> tables,
       List<Long> rest,
       List<Long> removed,
-      Optional<Integer> key,
-      Optional<ColumnRanges> excluded) {}
+      Optional<Integer> key) {}
 
   /** Returns the query's id. Its answers will have the names of the relations. */
   long startClustering(Caller owner, String title, List<Job> jobs);

@@ -6,10 +6,12 @@ import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.QueryState;
 
-/** Follows the {@link ClusteringQueries} of loads and rewrites. Query 0 stands for none. */
+/** Follows the {@link ClusteringQueries} of rewrites. Query 0 stands for none. */
 record Clusterings(Catalogue state, ClusteringQueries queries, CatalogueGc catalogueGc) {
   long start(Caller owner, String title, List<ClusteringQueries.Job> jobs) {
     return jobs.isEmpty() ? 0 : queries.startClustering(owner, title, jobs);
@@ -31,6 +33,14 @@ record Clusterings(Catalogue state, ClusteringQueries queries, CatalogueGc catal
             || outcome.filter(end -> end.state() == QueryState.COMPLETE).isPresent()
         ? Optional.empty()
         : Optional.of(outcome.map(QueryOutcome::reason).orElse("its result was deleted"));
+  }
+
+  /** Ends those that no rewrite names. Before format 10, an unfinished load had one. */
+  void endOrphans() {
+    List<Long> named = state.all(Rewrite.class).stream().map(Rewrite::query).toList();
+    state.all(SubmissionEntry.class).stream()
+        .filter(each -> each.isClustering() && !named.contains(each.query()))
+        .forEach(each -> end(each.query()));
   }
 
   /** Deletes the query, and with it any answer that no data set has taken. */

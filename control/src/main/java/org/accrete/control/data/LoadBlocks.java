@@ -9,6 +9,8 @@ import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.message.StoredBlock;
+import org.accrete.control.pass.StagedBlocks;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
@@ -32,10 +34,16 @@ final class LoadBlocks {
   private final Catalogue state;
   private final DatasetManager datasets;
   private final LoadRegistry registry;
+  private final StagedBlocks staged;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private long listedForReportVersion;
 
-  LoadBlocks(WorkingState workingState, DatasetManager datasets, LoadRegistry registry) {
+  LoadBlocks(
+      WorkingState workingState,
+      DatasetManager datasets,
+      LoadRegistry registry,
+      StagedBlocks staged) {
+    this.staged = staged;
     this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
@@ -64,6 +72,7 @@ final class LoadBlocks {
       return false;
     }
     tables.forEach(table -> workingState.putTable(table, partsWithRows(table.id())));
+    load.stagedTables().forEach(table -> staged.list(table, state.all(LoadedBlock.class, table)));
     forget(load);
     return true;
   }
@@ -93,49 +102,115 @@ final class LoadBlocks {
                   relations.stream().map(DatasetManager::declaration).toList()));
     }
     long table = load.id() + index;
-    boolean staged = load.stagedTables().contains(table);
+
     if (isLeftOut(load, request.rows())) {
       return new LeaderReply.Done();
     } else if (!has(load, table, request.block())) {
-      datasets.budget().checkRoomToLoad(load.caller().analyst());
-      datasets.budget().checkRoomToStore(load.caller());
-      return loadingTable(table).slot(request, gateway, state.view());
+      checkRoom(load);
+      return loadingTable(table).slot(request, gateway, state.view(), load);
     }
-    return staged && load.phase() == LoadEntry.Phase.CLOSING
-        ? new LeaderReply.BlockPlacement(
-            table, closedPart(table, request.block()).orElseThrow().partition(), 0, 0)
-        : new LeaderReply.Done();
+    return closedPart(table, request.block())
+        .filter(part -> isWanted(load, part))
+        .<LeaderReply>map(part ->
+            new LeaderReply.BlockPlacement(
+                table, part.partition(), 0, 0, load.groupingOf(table), true, List.of()))
+        .orElseGet(LeaderReply.Done::new);
   }
 
-  /** A block with a large sample waits for room in the log. */
-  DeferredReply record(LeaderRequest.RecordBlock request) {
+  private void checkRoom(LoadEntry load) {
+    datasets.budget().checkRoomToLoad(load.caller().analyst());
+    datasets.budget().checkRoomToStore(load.caller());
+  }
+
+  /** Whether a block of a closed load should be made again. */
+  private boolean isWanted(LoadEntry load, Part block) {
+    return load.phase() == LoadEntry.Phase.CLOSING
+        && load.isStaged()
+        && staged.wanted(block.table()).contains(block.ordinal());
+  }
+
+  /** Blocks with large samples wait for room in the log. */
+  DeferredReply record(NodeId gateway, LeaderRequest.RecordBlocks request) {
+    long bytes = request.blocks().stream().mapToLong(each -> each.block().heapBytes()).sum();
     return () -> {
-      if (!workingState.tryReserveLog(request.block().heapBytes())) {
-        return Optional.empty();
-      }
-      recordNow(request);
-      return Optional.of(new LeaderReply.Done());
+      LoadEntry load = registry.owned(request.caller(), request.load());
+      return workingState.tryReserveLog(bytes)
+          ? Optional.of(
+              new LeaderReply.BlockVerdicts(
+                  request.blocks().stream().map(each -> judge(load, each, gateway)).toList()))
+          : Optional.empty();
     };
   }
 
-  private void recordNow(LeaderRequest.RecordBlock request) {
-    Part part = request.block().part();
-    LoadEntry load = registry.find(request.load());
-    if (!isLeftOut(load, part.rows()) && !has(load, part.table(), part.ordinal())) {
-      String analyst = load.caller().analyst();
-      Statistics thinned =
-          request.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
-      LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
-      workingState.put(block);
-      datasets.budget().chargeBlock(analyst, block);
-      // A holder that has restarted since may have come back without the block.
-      boolean isDoubtful =
-          !state.view().isWherePlaced(part, request.holders())
-              || state.view().holdersVersion(state.view().partitionOf(part))
-                  != request.holdersVersion();
-      if (isDoubtful && !load.stagedTables().contains(part.table())) {
-        workingState.put(state.epoch().nextReportVersion());
+  /** One block's refusal must not fail the others of its batch. */
+  private LeaderReply.BlockVerdict judge(LoadEntry load, StoredBlock stored, NodeId gateway) {
+    Part part = stored.block().part();
+    try {
+      if (load.phase() != LoadEntry.Phase.OPEN) {
+        return new LeaderReply.BlockVerdict(
+            Optional.empty(), isSurplusOnceClosed(load, stored.block()), false, 0);
       }
+    } catch (Refusal refusal) {
+      return new LeaderReply.BlockVerdict(
+          Optional.of(new LeaderReply.Refused(refusal.kind(), refusal.getMessage())),
+          true,
+          false,
+          0);
+    }
+    LoadingTable table = loadingTable(part.table());
+    if (!table.has(part.ordinal())) {
+      add(load, stored);
+    }
+    return new LeaderReply.BlockVerdict(
+        Optional.empty(),
+        !table.lists(part),
+        table.lists(part)
+            && !table.furtherPartitions(gateway, state.view()).isEmpty()
+            && hasRoom(load),
+        table.highestTicket());
+  }
+
+  private boolean hasRoom(LoadEntry load) {
+    try {
+      checkRoom(load);
+      return true;
+    } catch (Refusal _) {
+      // The node will ask before its next block, and be told.
+      return false;
+    }
+  }
+
+  /** Notes a further holder of a block, or says that the file is not the one that counts. */
+  private boolean isSurplusOnceClosed(LoadEntry load, LoadedBlock block) {
+    Part part = block.part();
+    if (isLeftOut(load, part.rows()) || !has(load, part.table(), part.ordinal())) {
+      return true;
+    }
+    Part listed = closedPart(part.table(), part.ordinal()).orElseThrow();
+    if (listed.equals(part) && isWanted(load, listed)) {
+      block.holders().forEach(node -> staged.remade(listed, node));
+    } else if (listed.checksum() != part.checksum() && isWanted(load, listed)) {
+      throw Refusal.failed(
+          "block %d of %s is not what it was when it was first stored, so its input has changed; start the load again"
+              .formatted(part.ordinal(), load.relationOf(part.table())));
+    }
+    return !listed.equals(part);
+  }
+
+  private void add(LoadEntry load, StoredBlock stored) {
+    Part part = stored.block().part();
+    String analyst = load.caller().analyst();
+    Statistics thinned =
+        stored.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
+    LoadedBlock block = loadingTable(part.table()).add(stored.block().with(thinned));
+    workingState.put(block);
+    datasets.budget().chargeBlock(analyst, block);
+    // A holder that has restarted since may have come back without the block.
+    if (!load.isStaged()
+        && (!state.view().isWherePlaced(part, block.holders())
+            || state.view().holdersVersion(state.view().partitionOf(part))
+                != stored.holdersVersion())) {
+      workingState.put(state.epoch().nextReportVersion());
     }
   }
 
@@ -145,7 +220,7 @@ final class LoadBlocks {
    */
   private void listBlocks() {
     for (LoadEntry load : state.all(LoadEntry.class)) {
-      if (load.phase() == LoadEntry.Phase.OPEN) {
+      if (load.phase() == LoadEntry.Phase.OPEN && !load.isStaged()) {
         load.tables().stream()
             .map(table -> new TableParts(table, loadingTable(table).parts()))
             .filter(now -> !state.find(TableParts.class, now.table()).equals(Optional.of(now)))

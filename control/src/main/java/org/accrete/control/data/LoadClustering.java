@@ -2,40 +2,47 @@ package org.accrete.control.data;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
+import org.accrete.control.pass.PassManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.Rewrite;
 import org.accrete.core.plan.ColumnRanges;
-import org.accrete.core.table.Part;
+import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.table.Statistics;
 
 /**
- * The last step of a load: a query gives its blocks the layout of their relations, and its answers
- * take their place.
+ * The last step of a load: a {@link Pass} gives each relation's blocks its layout, and the pass's
+ * table takes their place.
  *
  * <p>If the client can repeat the blocks, they are only staged: each stays on the node that made
- * it. One that is lost is made again, under the same name and checksum, and the query waits for it
- * as it would for any part.
+ * it. One whose node is lost or lags is made again elsewhere, under the same name and checksum.
  */
 record LoadClustering(
     WorkingState workingState,
     ReplicaTracker replicaTracker,
     LastCopies lastCopies,
-    Clusterings clusterings,
+    PassManager passes,
     Removals removals,
-    long unclusteredRows) {
+    PlannerThresholds thresholds) {
   static void check(LoadRequest request) {
     for (String column : request.clusterBy()) {
       if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
@@ -59,76 +66,137 @@ record LoadClustering(
                 column, request.relations().stream().map(DatasetManager::declaration).toList()));
   }
 
-  /** Starts the query, unless the load has too few rows. Its tables must be final. */
-  LoadEntry begin(LoadEntry load) {
+  /** For each relation, the key that it will have unless its rows turn out to need another. */
+  List<LoadEntry.Grouping> groupings(LoadRequest request) {
     Catalogue state = workingState.state();
-    LoadRequest request = load.request();
     Map<String, Integer> keys = request.clusterKeys();
+    Map<String, DatasetEntry.StoredRelation> existing = storedRelations(request);
+    List<LoadEntry.Grouping> groupings = new ArrayList<>();
+    for (RelationSchema relation : request.relations()) {
+      Optional<List<Integer>> ofSegments =
+          Stream.ofNullable(existing.get(relation.relation()))
+              .flatMap(stored -> stored.tables().reversed().stream())
+              .map(state::table)
+              .filter(table -> table.isClustered() && table.types().equals(relation.types()))
+              .findFirst()
+              .map(Table::key);
+      List<Integer> key =
+          Optional.ofNullable(keys.get(relation.relation()))
+              .map(List::of)
+              .or(() -> ofSegments)
+              .orElse(relation.types().isEmpty() ? List.of() : List.of(0));
+      groupings.add(new LoadEntry.Grouping(key, state.view().placement().size()));
+    }
+    return groupings;
+  }
+
+  /** Those that the load adds to. */
+  private Map<String, DatasetEntry.StoredRelation> storedRelations(LoadRequest request) {
     Map<String, DatasetEntry.StoredRelation> existing = new TreeMap<>();
-    state
+    workingState
+        .state()
         .find(DatasetEntry.class, request.dataset())
+        .filter(_ -> !request.replacesRelations())
         .ifPresent(dataset -> dataset.relations().forEach(each -> existing.put(each.name(), each)));
-    List<ClusteringQueries.Job> jobs = new ArrayList<>();
+    return existing;
+  }
+
+  /** Starts the passes of a closed load, unless it has some, or too few rows. */
+  void begin(LoadEntry load) {
+    if (load.phase() != LoadEntry.Phase.CLOSING
+        || !load.replacesBlocks()
+        || !load.passes().isEmpty()) {
+      return;
+    }
+    Map<String, Integer> keys = load.request().clusterKeys();
+    Map<String, DatasetEntry.StoredRelation> existing = storedRelations(load.request());
+    List<Long> begun = new ArrayList<>();
     for (long blocks : load.tables()) {
       String relation = load.relationOf(blocks);
-      Optional<DatasetEntry.StoredRelation> stored =
-          Optional.ofNullable(existing.get(relation)).filter(_ -> !request.replacesRelations());
-      List<Long> segments = stored.map(DatasetEntry.StoredRelation::tables).orElse(List.of());
-      Optional<DatasetEntry.StoredRelation> rewritten =
-          stored.filter(old -> removals.rewrites(request, old));
-      Optional<ColumnRanges> excluded =
-          rewritten
-              .filter(old -> state.rows(old) > 0)
-              .flatMap(old -> removals.excluded(request, old));
-      // Staged blocks cannot be stored as they are.
-      boolean needsLayout =
-          request.repeatable() || stored.isPresent() || keys.containsKey(relation);
-      if (excluded.isPresent()
-          || state.table(blocks).statistics().rows() > (needsLayout ? 0 : unclusteredRows)) {
-        jobs.add(
-            new ClusteringQueries.Job(
-                relation,
-                Stream.concat(
-                        Stream.of(blocks), segments.stream().filter(_ -> excluded.isPresent()))
-                    .toList(),
-                rewritten.isPresent() ? List.of() : segments,
-                List.of(),
-                Optional.ofNullable(keys.get(relation))
-                    .or(() -> stored.flatMap(DatasetEntry.StoredRelation::clusterBy)),
-                excluded));
-      }
+      passFor(
+              load,
+              blocks,
+              Optional.ofNullable(existing.get(relation)),
+              Optional.ofNullable(keys.get(relation)))
+          .ifPresent(pass -> {
+            workingState.put(pass);
+            begun.add(pass.table());
+          });
     }
-    return load.clusteredBy(clusterings.start(load.caller(), "load of " + request.dataset(), jobs));
-  }
-
-  /**
-   * Ends the query if it waits for a block that only the client can make again, since no partition
-   * moves under a stage that can save nothing.
-   */
-  void suspendIfStalled(LoadEntry load) {
-    if (isRunning(load)
-        && !Collections.disjoint(load.stagedTables(), replicaTracker.unavailable())) {
-      end(load);
-      workingState.put(load.clusteredBy(0));
-      workingState.logAfterCommit(
-          "load " + load.id() + " has lost a block, and is not sorted until its client returns");
+    if (!begun.isEmpty()) {
+      workingState.put(load.clusteredBy(begun));
     }
   }
 
-  /** Staged blocks with any rows have a query, unless it has been suspended. */
-  boolean isSuspended(LoadEntry load) {
-    return load.phase() == LoadEntry.Phase.CLOSING
-        && load.query() == 0
-        && load.stagedTables().stream()
-            .anyMatch(table -> !workingState.state().parts(table).isEmpty());
+  private Optional<Pass> passFor(
+      LoadEntry load,
+      long blocks,
+      Optional<DatasetEntry.StoredRelation> stored,
+      Optional<Integer> namedKey) {
+    Catalogue state = workingState.state();
+    LoadRequest request = load.request();
+    List<Long> segments = stored.map(DatasetEntry.StoredRelation::tables).orElse(List.of());
+    Optional<DatasetEntry.StoredRelation> rewritten =
+        stored.filter(old -> removals.rewrites(request, old));
+    Optional<ColumnRanges> excluded =
+        rewritten
+            .filter(old -> state.rows(old) > 0)
+            .flatMap(old -> removals.excluded(request, old));
+    // Staged blocks cannot be stored as they are.
+    boolean needsLayout = request.repeatable() || stored.isPresent() || namedKey.isPresent();
+    long mostUnclustered = needsLayout ? 0 : thresholds.unclusteredRows();
+    if (excluded.isEmpty() && state.table(blocks).statistics().rows() <= mostUnclustered) {
+      return Optional.empty();
+    }
+    List<Long> inputs =
+        Stream.concat(Stream.of(blocks), segments.stream().filter(_ -> excluded.isPresent()))
+            .toList();
+    int partitions = state.view().placement().size();
+    Table layout =
+        ClusteringPlanner.layoutOf(
+            inputs.stream().map(state::table).toList(),
+            segments.stream().filter(_ -> rewritten.isEmpty()).map(state::table).toList(),
+            namedKey
+                .or(() -> stored.flatMap(DatasetEntry.StoredRelation::clusterBy))
+                .orElse(ClusteringPlanner.DEFAULT_KEY),
+            PlanningContext.withoutData(partitions, state.view().live().size())
+                .with(Map.of(), thresholds));
+    return Optional.of(
+        new Pass(
+            workingState.issueTables(1),
+            load.id(),
+            load.caller().analyst(),
+            inputs,
+            excluded,
+            new Pass.Shape(layout.types(), layout.route(), layout.key(), partitions),
+            Math.min(
+                Statistics.SAMPLE_BYTES,
+                Statistics.STAGE_SAMPLE_BYTES / request.relations().size()),
+            false,
+            Optional.empty()));
+  }
+
+  private Stream<Pass> passesOf(LoadEntry load) {
+    return load.passes().stream()
+        .flatMap(table -> workingState.state().find(Pass.class, table).stream());
+  }
+
+  /** Frees the nodes' memory while a block is missing, and no client waits for the load. */
+  void holdBackIfStalled(LoadEntry load, boolean hasLostItsClient) {
+    passesOf(load).forEach(pass -> passes.holdBack(pass, hasLostItsClient && lacksInput(pass)));
+  }
+
+  private boolean lacksInput(Pass pass) {
+    return !passes.staged().wanted(pass.inputs().getFirst()).lost().isEmpty()
+        || !Collections.disjoint(pass.inputs(), replicaTracker.unavailable());
   }
 
   void end(LoadEntry load) {
-    clusterings.end(load.query());
+    passesOf(load).toList().forEach(passes::end);
   }
 
   boolean isRunning(LoadEntry load) {
-    return clusterings.isRunning(load.query());
+    return failure(load).isEmpty() && passesOf(load).anyMatch(Pass::isRunning);
   }
 
   boolean awaitsLastCopy(LoadEntry load) {
@@ -170,15 +238,16 @@ record LoadClustering(
   }
 
   Optional<String> failure(LoadEntry load) {
-    return clusterings.failure(load.query());
+    return passesOf(load).flatMap(pass -> pass.failure().stream()).findFirst();
   }
 
   LeaderReply status(LoadEntry load) {
     Map<String, List<Integer>> lost = new TreeMap<>();
-    for (long table : isRunning(load) ? load.stagedTables() : List.<Long>of()) {
-      lost.put(
-          load.relationOf(table),
-          replicaTracker.possiblyLost(table).stream().map(Part::ordinal).toList());
+    Map<String, List<Integer>> slow = new TreeMap<>();
+    for (Pass pass : passesOf(load).filter(each -> each.isRunning() && load.isStaged()).toList()) {
+      long blocks = pass.inputs().getFirst();
+      lost.put(load.relationOf(blocks), List.copyOf(passes.staged().wanted(blocks).lost()));
+      slow.put(load.relationOf(blocks), List.copyOf(passes.staged().wanted(blocks).slow()));
     }
     return new LeaderReply.Clustering(
         new ClusteringStatus(
@@ -187,7 +256,8 @@ record LoadClustering(
                     && !awaitsLastCopy(load)
                     && !isRewriting(load))
                 || hasLostBothCopies(load),
-            lost));
+            lost,
+            slow));
   }
 
   /**
@@ -210,16 +280,18 @@ record LoadClustering(
 
   /** For each relation, its clustered table if that is finished, and otherwise its blocks. */
   List<Long> finalTables(LoadEntry load) {
-    Map<String, Long> clustered = clusterings.answers(load.query());
-    return load.tables().stream()
-        .map(table -> clustered.getOrDefault(load.relationOf(table), table))
-        .toList();
+    Map<Long, Long> clustered = new HashMap<>();
+    if (passesOf(load).allMatch(Pass::made)) {
+      passesOf(load).forEach(pass -> clustered.put(pass.inputs().getFirst(), pass.table()));
+    }
+    return load.tables().stream().map(table -> clustered.getOrDefault(table, table)).toList();
   }
 
   /** A sick node's copy is reported as unavailable, but it may be whole, and so is waited for. */
   boolean hasLostBothCopies(LoadEntry load) {
     Set<Long> lost = replicaTracker.unavailable();
-    load.stagedTables().forEach(lost::remove);
+    // A pass makes its own lost parts again.
+    load.passes().forEach(lost::remove);
     return finalTables(load).stream().anyMatch(lost::contains)
         && workingState.state().view().sick().isEmpty();
   }

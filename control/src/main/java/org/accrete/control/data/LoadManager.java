@@ -18,6 +18,7 @@ import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.pass.PassManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
@@ -66,8 +67,7 @@ public final class LoadManager {
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
       DatasetManager datasets,
-      ClusteringQueries queries,
-      CatalogueGc catalogueGc,
+      PassManager passes,
       PlannerThresholds thresholds) {
     this.workingState = workingState;
     this.state = workingState.state();
@@ -83,11 +83,11 @@ public final class LoadManager {
             workingState,
             replicaTracker,
             new LastCopies(workingState, replicaTracker),
-            new Clusterings(state, queries, catalogueGc),
+            passes,
             removals,
-            thresholds.unclusteredRows());
+            thresholds);
     registry = new LoadRegistry(workingState);
-    blocks = new LoadBlocks(workingState, datasets, registry);
+    blocks = new LoadBlocks(workingState, datasets, registry, passes.staged());
   }
 
   /** Begins a load that takes the place of the snapshots or relations that it brings. */
@@ -140,11 +140,12 @@ public final class LoadManager {
             caller,
             request,
             LoadEntry.Phase.OPEN,
-            0,
+            List.of(),
             ResourceUsage.NONE,
             false,
             true,
-            state.counters().lastVersion()));
+            state.counters().lastVersion(),
+            clustering.groupings(request)));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     return new LeaderReply.Begun(id);
   }
@@ -153,8 +154,8 @@ public final class LoadManager {
     return blocks.place(gateway, request);
   }
 
-  public DeferredReply record(LeaderRequest.RecordBlock request) {
-    return blocks.record(request);
+  public DeferredReply record(NodeId gateway, LeaderRequest.RecordBlocks request) {
+    return blocks.record(gateway, request);
   }
 
   /** A recipe with many facts waits for room in the log. */
@@ -218,9 +219,10 @@ public final class LoadManager {
   public void step() {
     blocks.step();
     usage.step();
-    state.all(LoadEntry.class).stream()
-        .filter(load -> registry.idleMillis(load.id()) > SILENCE_MILLIS)
-        .forEach(clustering::suspendIfStalled);
+    state
+        .all(LoadEntry.class)
+        .forEach(load ->
+            clustering.holdBackIfStalled(load, registry.idleMillis(load.id()) > SILENCE_MILLIS));
     registry.expired().forEach(this::expire);
   }
 
@@ -234,19 +236,20 @@ public final class LoadManager {
     }
   }
 
-  /** Closes the load if it is open and there is room in the log, or resumes its clustering. */
+  /**
+   * Closes the load and has its passes run, unless the log is full or the cluster is about to
+   * repartition.
+   */
   private boolean isClosed(LoadEntry load, long expected) {
-    boolean isOpen = load.phase() == LoadEntry.Phase.OPEN;
-    if (!isOpen && !clustering.isSuspended(load)) {
-      return true;
+    if (load.phase() == LoadEntry.Phase.OPEN) {
+      requireUnchanged(load);
+      if (rebalancer.holdsLoads() || !blocks.close(load, expected)) {
+        return false;
+      }
+      workingState.put(load.in(LoadEntry.Phase.CLOSING));
+      workingState.put(state.epoch().nextReportVersion());
     }
-    requireUnchanged(load);
-    if (isOpen && !blocks.close(load, expected)) {
-      return false;
-    }
-
-    workingState.put(clustering.begin(load).in(LoadEntry.Phase.CLOSING));
-    workingState.put(state.epoch().nextReportVersion());
+    clustering.begin(registry.find(load.id()));
     return true;
   }
 

@@ -9,7 +9,6 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.usage.ResourceUsage;
 
@@ -18,8 +17,6 @@ import org.accrete.core.usage.ResourceUsage;
  * alive. A load is counted until its last copy exists, or another load is committed.
  */
 final class LoadUsage {
-  /** Stands for the query that clustered a load, once that has been deleted. */
-  private static final NodeId CLUSTERING = new NodeId("clustering:0");
 
   private static final long MILLIS_BETWEEN_LOOKS = 100;
 
@@ -51,15 +48,14 @@ final class LoadUsage {
   LoadStatus status(LoadEntry load) {
     ResourceUsage sum =
         reported.getOrDefault(load.id(), Map.of()).values().stream()
-            .reduce(clusteringOf(load), ResourceUsage::plus);
+            .reduce(ResourceUsage.NONE, ResourceUsage::plus);
     return new LoadStatus(load.id(), !load.isCounted(), sum.max(load.resources()));
   }
 
-  /** Must come before the query that clustered the load is deleted. */
   void commit(LoadEntry load) {
     copying().forEach(this::finish);
     workingState.put(load.committed(status(load).resources(), true));
-    byNode(load.id()).put(CLUSTERING, clusteringOf(load));
+
     lookAtMillis = workingState.millis() + MILLIS_BETWEEN_LOOKS;
   }
 
@@ -85,12 +81,5 @@ final class LoadUsage {
 
   private Map<NodeId, ResourceUsage> byNode(long load) {
     return reported.computeIfAbsent(load, _ -> new HashMap<>());
-  }
-
-  private ResourceUsage clusteringOf(LoadEntry load) {
-    return state
-        .find(QueryHistoryEntry.class, load.query())
-        .map(QueryHistoryEntry::resources)
-        .orElse(ResourceUsage.NONE);
   }
 }

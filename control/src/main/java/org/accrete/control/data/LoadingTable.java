@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
@@ -45,6 +46,15 @@ final class LoadingTable {
     return parts.containsKey(block);
   }
 
+  /** Whether this very file is the one that counts for its block. */
+  boolean lists(Part block) {
+    return block.equals(parts.get(block.ordinal()));
+  }
+
+  long highestTicket() {
+    return highestTicket;
+  }
+
   List<Part> parts() {
     return List.copyOf(parts.values());
   }
@@ -66,15 +76,14 @@ final class LoadingTable {
     }
     Statistics own = block.statistics().upTo(highestTicket);
     boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches().toArray());
-    return new LoadedBlock(
-        part,
+    return block.with(
         sketchesRose
             ? own
             : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
   }
 
   LeaderReply.BlockPlacement slot(
-      LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view) {
+      LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view, LoadEntry load) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
       int chosen = choose(block.rows(), gateway, view.placement());
@@ -82,7 +91,26 @@ final class LoadingTable {
       assign(block.block(), partition, block.rows());
     }
     return new LeaderReply.BlockPlacement(
-        table, partition, highestTicket, view.holdersVersion(partition % blocksByPartition.length));
+        table,
+        partition,
+        highestTicket,
+        view.holdersVersion(partition % blocksByPartition.length),
+        load.groupingOf(table),
+        false,
+        load.isStaged() ? furtherPartitions(gateway, view) : List.of());
+  }
+
+  /** The node's own partitions, unless it has far more than its share of the rows. */
+  List<Integer> furtherPartitions(NodeId gateway, ClusterView view) {
+    List<Integer> own =
+        view.placement().stream()
+            .filter(each -> each.owner().equals(gateway))
+            .map(ReplicaSet::partition)
+            .toList();
+    long held = own.stream().mapToLong(partition -> rowsByPartition[partition]).sum();
+    return held <= MOST_SHARES * LongStream.of(rowsByPartition).sum() * own.size() / partitions()
+        ? own
+        : List.of();
   }
 
   /**

@@ -27,7 +27,7 @@ final class MergingTable {
 
   /** Says whether that was the last partition. */
   boolean add(LeaderRequest.RecordMerge report) {
-    if (!awaited.remove(report.parts().getFirst().partition())) {
+    if (!awaited.remove(report.partition())) {
       return false;
     }
     parts.addAll(report.parts());

@@ -18,10 +18,10 @@ import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.OpenAnswerTable;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.Rewrite;
-import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 
@@ -50,11 +50,8 @@ public final class ReplicationPolicy {
       if (load.phase() == LoadEntry.Phase.CLOSING && !load.replacesBlocks()) {
         mark(load.tables());
 
-      } else if (load.phase() == LoadEntry.Phase.CLOSING) {
-        state
-            .find(RunningStage.class, load.query())
-            .filter(stage -> !state.isIrreplaceable(stage.id()) && hasRoomAtOnce(stage))
-            .ifPresent(stage -> mark(stage.openTables().boxed().toList()));
+      } else if (!load.passes().stream().allMatch(state::isIrreplaceable) && hasRoomAtOnce(load)) {
+        mark(load.passes());
       }
     }
     for (Rewrite rewrite : state.all(Rewrite.class)) {
@@ -177,13 +174,15 @@ public final class ReplicationPolicy {
   }
 
   /**
-   * Whether the disks can hold all the copies of a load's tables beside its blocks and temporary
-   * runs. If not, the last copy waits for the commit, which deletes those.
+   * Whether the disks can hold all the copies of a load's tables beside its blocks. If not, the
+   * last copy waits for the commit, which deletes those.
    */
-  private boolean hasRoomAtOnce(RunningStage stage) {
+  private boolean hasRoomAtOnce(LoadEntry load) {
     List<NodeId> nodes = state.view().liveIds();
     double rawBytes =
-        stage.plan().inputs().stream()
+        load.passes().stream()
+            .flatMap(pass -> state.get(Pass.class, pass).inputs().stream())
+            .map(state::table)
             .mapToDouble(
                 each -> (double) each.statistics().rows() * each.types().size() * Long.BYTES)
             .sum();

@@ -84,6 +84,7 @@ public final class RewriteManager {
     state.all(Rewrite.class).stream()
         .filter(each -> each.isMerge() && !state.hasTable(each.id()))
         .forEach(this::end);
+    clusterings.endOrphans();
   }
 
   /** The table's sample waits for room in the log. */
@@ -216,8 +217,7 @@ public final class RewriteManager {
                 segments.stream().filter(relation.tables()::contains).toList(),
                 rest,
                 relation.removed(),
-                relation.clusterBy(),
-                Optional.empty())));
+                relation.clusterBy())));
   }
 
   /** Large rewrites take turns, and all of them wait for repair and leave half of the free disk. */

@@ -13,14 +13,10 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Rewrite;
-import org.accrete.core.columns.OffHeapSymbols;
-import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.memory.Reservation;
-import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
@@ -29,10 +25,9 @@ import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.RunMerger;
-import org.accrete.core.table.RunWriter;
-import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
-import org.accrete.core.table.WrittenRun;
+import org.accrete.runtime.output.RunPublisher;
+import org.accrete.runtime.output.SpillableSymbols;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * itself. For the control agent's thread.
  */
 public final class Compactor {
-  /** Further symbols go off the heap, so that no request or query is refused for them. */
-  private static final int HEAP_TO_SYMBOLS = 16;
 
   /** One partition of the table that a merge writes. */
   private record Job(long table, int partition, List<Part> runs) {}
@@ -136,46 +129,30 @@ public final class Compactor {
   }
 
   private CompletableFuture<LeaderRequest> merge(Job job, List<MemorySegment> files) {
-    OffHeapSymbols offHeap =
-        new OffHeapSymbols(resources.memory, resources.memory.pager().capacityBytes() / 2);
-    long mostHeapBytes = resources.heap.leasableBytes() / HEAP_TO_SYMBOLS;
-    try (Reservation room = resources.heap.lease()) {
-      SymbolDictionary symbols =
-          new SymbolDictionary(room::grow, more -> room.bytes() + more > mostHeapBytes, offHeap);
-      RunContext context = new RunContext(resources.memory, symbols, resources.limits);
+    try (SpillableSymbols symbols = new SpillableSymbols(resources.memory, resources.heap, 1)) {
+      RunContext context = new RunContext(resources.memory, symbols.dictionary(), resources.limits);
       List<TableFile> runs = new ArrayList<>();
       files.forEach(
           file -> runs.add(TableFile.open(job.runs.get(runs.size()), file, context.symbols())));
       RowCursor rows = RunMerger.merge(runs, RowMerge.SET, context);
-      boolean isOneRun = rows.remaining() <= resources.limits.runRows();
-      List<Part> parts = new ArrayList<>();
-      List<CompletableFuture<?>> stored = new ArrayList<>();
-      Statistics statistics = Statistics.EMPTY;
-      for (boolean more = true; more; ) {
-        try (PartDraft draft = resources.storage.newDraft();
-            RunWriter writer =
-                new RunWriter(
-                    runs.getFirst().schema(), context, bytes -> append(job, draft, bytes))) {
-          writer.addFrom(rows);
-          more = writer.isFull();
-          WrittenRun run = writer.finish();
-          parts.add(run.part(job.table, job.partition, parts.size()));
-          statistics = statistics.plus(run.statistics());
-          stored.add(draft.publish(parts.getLast(), isOneRun ? job.runs : List.of()));
+      try (RunPublisher out =
+          new RunPublisher(
+              resources.storage,
+              runs.getFirst().schema(),
+              context,
+              job.table,
+              job.partition,
+              job.runs)) {
+        while (out.write(rows, resources.limits.batchRows()) > 0) {
+          if (merges.stream().noneMatch(each -> each.id() == job.table)) {
+            throw new CancellationException();
+          }
         }
+        CompletableFuture<?> stored = out.finish();
+        LeaderRequest merged =
+            new LeaderRequest.RecordMerge(job.table, job.partition, out.parts(), out.statistics());
+        return stored.thenApply(_ -> merged);
       }
-      LeaderRequest merged = new LeaderRequest.RecordMerge(job.table, parts, statistics);
-      return CompletableFuture.allOf(stored.toArray(CompletableFuture<?>[]::new))
-          .thenApply(_ -> merged);
-    } finally {
-      offHeap.close(Runnable::run);
     }
-  }
-
-  private void append(Job job, PartDraft draft, MemorySegment bytes) {
-    if (merges.stream().noneMatch(each -> each.id() == job.table)) {
-      throw new CancellationException();
-    }
-    draft.append(bytes);
   }
 }

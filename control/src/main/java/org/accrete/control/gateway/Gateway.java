@@ -34,6 +34,7 @@ import org.accrete.control.api.Save;
 import org.accrete.control.api.TimeAnswers;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.api.Versioned;
+import org.accrete.control.api.WrittenBlock;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.message.Page;
@@ -179,14 +180,13 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> putBlock(
+  public CompletableFuture<WrittenBlock> writeBlock(
       Caller caller, long load, String relation, int block, RowBlock rows) {
     return uploader
         .put(
             new LeaderRequest.PlaceBlock(caller, load, relation, block, rows.types(), rows.rows()),
             rows.normalizeZeros())
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
-        .thenAccept(_ -> {});
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)));
   }
 
   @Override

@@ -116,7 +116,7 @@ public final class LeaderClient {
   }
 
   /** Safe for any thread. */
-  CompletableFuture<LeaderReply> ask(LeaderRequest request) {
+  public CompletableFuture<LeaderReply> ask(LeaderRequest request) {
     return ask(request, Optional.empty());
   }
 

@@ -27,7 +27,7 @@ final class RequestLimits {
             check(restore.restored().recipe().request());
             yield encodedBytes;
           }
-          case LeaderRequest.RecordBlock _ -> encodedBytes;
+          case LeaderRequest.RecordBlocks _, LeaderRequest.ReportPasses _ -> encodedBytes;
           case LeaderRequest.BeginLoad begin -> check(begin.load());
           case LeaderRequest.BeginReplacement begin -> check(begin.load());
           case LeaderRequest.BeginSnapshotDrop drop -> checkId(drop.requestId());

@@ -34,6 +34,7 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.pass.PassManager;
 import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
@@ -60,6 +61,7 @@ public final class Leader {
   private final DatasetManager datasets;
   private final SavedRelations saves;
   private final Tags tags;
+  private final PassManager passes;
   private final LoadManager loads;
   private final RewriteManager rewrites;
   private final RelationReads reads;
@@ -100,15 +102,10 @@ public final class Leader {
     replication = new ReplicationPolicy(workingState, replicaTracker);
     catalogueGc = new CatalogueGc(workingState, queries::archive);
     archives = new ArchiveReader(context, workingState);
+    passes = new PassManager(workingState, replicaTracker, context.thresholds().broadcastRows());
     loads =
         new LoadManager(
-            workingState,
-            replicaTracker,
-            rebalancer,
-            datasets,
-            queries,
-            catalogueGc,
-            context.thresholds());
+            workingState, replicaTracker, rebalancer, datasets, passes, context.thresholds());
     rewrites =
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
@@ -188,6 +185,7 @@ public final class Leader {
     date.step();
     rebalancer.step();
     requests.step();
+    passes.step();
     queries.step();
     requests.step();
     rewrites.step();
@@ -327,7 +325,8 @@ public final class Leader {
         yield loads.beginDropping(r, ifMatch);
       }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
-      case LeaderRequest.RecordBlock r -> loads.record(r);
+      case LeaderRequest.RecordBlocks r -> loads.record(from, r);
+      case LeaderRequest.ReportPasses r -> passes.report(from, r.status());
       case LeaderRequest.RecordMerge r -> rewrites.record(r);
       case LeaderRequest.FailMerge r -> done(() -> rewrites.fail(r));
       case LeaderRequest.FindLoad r ->

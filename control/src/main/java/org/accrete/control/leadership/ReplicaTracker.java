@@ -129,11 +129,6 @@ public final class ReplicaTracker {
     return replicaSetsOf(table).noneMatch(each -> holding(each, table).isEmpty());
   }
 
-  /** If some part of the table is on no live node, those parts that their owners may lack. */
-  public List<Part> possiblyLost(long table) {
-    return !unavailable().contains(table) ? List.of() : lackedByOwners(table);
-  }
-
   public boolean haveOwnersReported() {
     return state.view().placement().stream().allMatch(each -> hasReported(each.owner(), _ -> true));
   }

@@ -105,6 +105,11 @@ public final class Rebalancer {
         && !Repartitioning.hasBegun(query.query(), state);
   }
 
+  /** Whether an open load should wait to be closed, for the same reason. */
+  public boolean holdsLoads() {
+    return pause.isOn();
+  }
+
   /** Does nothing unless the cluster is idle and has every copy. */
   private void repartition() {
     if (mayRepartition() && Repartitioning.begunWork(state).isEmpty() && hasFilesToRepartition()) {

@@ -11,7 +11,6 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
@@ -48,16 +47,13 @@ final class Repartitioning {
 
   /**
    * The queries, loads and refreshes that have begun something that depends on the number. A load's
-   * blocks lie by no key, so only its clustering does.
+   * blocks lie by no key, so only its passes do.
    */
   static List<EntryKey> begunWork(Catalogue state) {
     return Stream.of(
             state.all(SealedWork.class).stream().filter(work -> hasBegun(work.query(), state)),
             state.all(RefreshEntry.class).stream().filter(refresh -> !refresh.work().isEmpty()),
-            state.all(LoadEntry.class).stream()
-                .filter(load ->
-                    load.phase() == LoadEntry.Phase.CLOSING
-                        && state.find(QueryOutcome.class, load.query()).isPresent()))
+            state.all(LoadEntry.class).stream().filter(load -> !load.passes().isEmpty()))
         .flatMap(entries -> entries.map(CatalogueEntry::key))
         .toList();
   }

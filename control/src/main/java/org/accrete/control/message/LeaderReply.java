@@ -19,9 +19,11 @@ import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.time.WorkPhases;
+import org.accrete.runtime.port.PassTask;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
@@ -52,9 +54,51 @@ public sealed interface LeaderReply {
    *
    * @param highestTicket sampled rows with higher tickets can no longer enter the table's sample
    * @param holdersVersion to be sent back with the block's record
+   * @param isRemake whether the load has the block already, and wants it on the asking node too
+   * @param furtherPartitions those in which that node may place the relation's next blocks without
+   *     asking, if any
    */
-  record BlockPlacement(long table, int partition, long highestTicket, long holdersVersion)
-      implements LeaderReply {}
+  record BlockPlacement(
+      long table,
+      int partition,
+      long highestTicket,
+      long holdersVersion,
+      LoadEntry.Grouping grouping,
+      boolean isRemake,
+      List<Integer> furtherPartitions)
+      implements LeaderReply {
+    /** Where the node's further block of this number goes. */
+    public BlockPlacement further(int number) {
+      int count = furtherPartitions.size();
+      return with(
+          furtherPartitions.get(number % count) + number / count * grouping.partitions(),
+          highestTicket);
+    }
+
+    public BlockPlacement upTo(long ticket) {
+      return with(partition, Math.min(ticket, highestTicket));
+    }
+
+    private BlockPlacement with(int other, long ticket) {
+      return new BlockPlacement(
+          table, other, ticket, holdersVersion, grouping, isRemake, furtherPartitions);
+    }
+  }
+
+  /** One for each block that was recorded. */
+  record BlockVerdicts(List<BlockVerdict> verdicts) implements LeaderReply {}
+
+  /**
+   * What has become of a block.
+   *
+   * @param surplus whether another file stands for it, so that this one will never be read
+   * @param mayGoOn whether the node may go on placing the relation's blocks itself
+   */
+  record BlockVerdict(
+      Optional<Refused> refusal, boolean surplus, boolean mayGoOn, long highestTicket) {}
+
+  /** The tasks that a node is to begin, and those that it is to give up. */
+  record PassTasks(List<PassTask> start, List<PassTask> cancel) implements LeaderReply {}
 
   record Load(LoadStatus status) implements LeaderReply {}
 

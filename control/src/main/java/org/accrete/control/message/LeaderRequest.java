@@ -9,13 +9,13 @@ import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Versioned;
-import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.PassStatus;
 
 /**
  * What only the leader can answer. Each may be repeated; see {@link ClusterService} for meanings.
@@ -39,12 +39,15 @@ public sealed interface LeaderRequest {
       Caller caller, long load, String relation, int block, List<Type> types, long rows)
       implements LeaderRequest {}
 
-  /** Says that the block is on disk. */
-  record RecordBlock(long load, LoadedBlock block, List<NodeId> holders, long holdersVersion)
+  /** Says that these blocks are on disk. */
+  record RecordBlocks(Caller caller, long load, List<StoredBlock> blocks)
       implements LeaderRequest {}
 
+  /** Says what a node is doing for passes, and asks for its next tasks. */
+  record ReportPasses(PassStatus status) implements LeaderRequest {}
+
   /** Says that one partition of a merge's table is on disk. */
-  record RecordMerge(long table, List<Part> parts, Statistics statistics)
+  record RecordMerge(long table, int partition, List<Part> parts, Statistics statistics)
       implements LeaderRequest {}
 
   record FailMerge(long table, String reason) implements LeaderRequest {}

@@ -116,7 +116,7 @@ record CompiledQuery(
   /** Asks the planner, which can take a while. */
   NextAction next(QueryRequest request, PlanningContext context, LogicalPlanCache cache) {
     if (!request.clusterKeys().isEmpty()) {
-      return ClusteringPlanner.next(request.clusterKeys(), request.excluded(), context);
+      return ClusteringPlanner.next(request.clusterKeys(), context);
     }
     return Planner.next(program, context, cache);
   }

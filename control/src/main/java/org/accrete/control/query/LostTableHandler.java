@@ -16,6 +16,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
@@ -76,6 +77,10 @@ final class LostTableHandler {
     state.all(DatasetEntry.class).forEach(dataset -> dataset.tables().forEach(lost::remove));
     state.all(RefreshEntry.class).forEach(refresh -> refresh.tables().forEach(lost::remove));
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
+    for (Pass pass : state.all(Pass.class)) {
+      lost.remove(pass.table());
+      pass.inputs().forEach(lost::remove);
+    }
     state.all(TablePin.class).forEach(pin -> pin.tables().forEach(lost::remove));
     state.all(Rewrite.class).forEach(rewrite -> rewrite.tables().forEach(lost::remove));
     lost.removeAll(state.answerTables());

@@ -39,7 +39,6 @@ import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.runtime.port.StageDecisions;
@@ -207,7 +206,7 @@ public final class QueryManager implements ClusteringQueries {
   public long startClustering(Caller owner, String title, List<Job> jobs) {
     Map<String, List<Long>> stored = new TreeMap<>();
     Map<String, Integer> keys = new TreeMap<>();
-    Map<String, ColumnRanges> excluded = new TreeMap<>();
+
     for (Job job : jobs) {
       stored.put(StoredNames.toCluster(job.relation()), job.tables());
       stored.put(StoredNames.rest(job.relation()), job.rest());
@@ -215,9 +214,8 @@ public final class QueryManager implements ClusteringQueries {
         stored.put(StoredNames.removed(state.sourceOf(job.tables().getFirst())), job.removed());
       }
       keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
-      job.excluded().ifPresent(ranges -> excluded.put(job.relation(), ranges));
     }
-    QueryRequest request = QueryRequest.clustering(title, keys, excluded);
+    QueryRequest request = QueryRequest.clustering(title, keys);
     return add(
         owner,
         request,

@@ -16,6 +16,7 @@ import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -350,7 +351,8 @@ final class SpaceManager {
   /** The query that has filled the disks or, if none has, one that cannot go on for them. */
   private Optional<ActiveQuery> culprit(List<ActiveQuery> large, ClusterSpace space) {
     long held = large.isEmpty() ? 0 : large.getFirst().space.heldBytes;
-    if (loadingBytes() > held && workingState.millis() - roomAtMillis < LOAD_GRACE_MILLIS) {
+    if (loadingBytes() + clusteringBytes() > held
+        && workingState.millis() - roomAtMillis < LOAD_GRACE_MILLIS) {
       return Optional.empty();
     }
     return large.stream()
@@ -362,6 +364,12 @@ final class SpaceManager {
   private long loadingBytes() {
     return state.all(LoadedBlock.class).stream()
         .mapToLong(block -> block.part().bytes() * state.copiesOf(block.part().table()))
+        .sum();
+  }
+
+  private long clusteringBytes() {
+    return state.all(Pass.class).stream()
+        .mapToLong(pass -> state.bytesOnDisks(pass.inputs()))
         .sum();
   }
 

@@ -239,9 +239,12 @@ public final class Catalogue {
     all(OpenAnswerTable.class).forEach(answers -> open.add(answers.table()));
 
     all(LoadEntry.class).stream()
-        .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
+        .filter(load ->
+            load.phase() == LoadEntry.Phase.OPEN
+                || (load.phase() == LoadEntry.Phase.CLOSING && load.isStaged()))
         .forEach(load -> open.addAll(load.tables()));
 
+    all(Pass.class).forEach(pass -> open.add(pass.table()));
     all(Rewrite.class).stream()
         .map(Rewrite::id)
         .filter(table -> !hasTable(table))

@@ -31,6 +31,12 @@ public enum EntryKind {
   LOAD(LoadEntry.class, true),
   @Tag(8)
   BLOCK(LoadedBlock.class, false),
+  @Tag(82)
+  PASS(Pass.class, true),
+  @Tag(83)
+  MADE_PART(MadePart.class, false),
+  @Tag(84)
+  HELD_BLOCKS(HeldBlocks.class, true),
   @Tag(9)
   DESCRIPTION(TableDescription.class, false),
   @Tag(10)

@@ -38,6 +38,8 @@ class LoadingTableTest {
             .mapToObj(ticket -> new Statistics.Sampled(ticket, new long[0]))
             .toList();
     return new LoadedBlock(
-        new Part(0, 0, number, SAMPLED, 1, 0), new Statistics(SAMPLED, 0, List.of(), sample));
+        new Part(0, 0, number, SAMPLED, 1, 0),
+        new Statistics(SAMPLED, 0, List.of(), sample),
+        List.of());
   }
 }

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.message.StoredBlock;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
@@ -45,11 +47,13 @@ import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
@@ -63,6 +67,8 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.FusedQueries;
+import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.PassTask;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageProgress;
 import org.junit.jupiter.api.Assertions;
@@ -97,7 +103,7 @@ final class LeaderFixture implements Consensus {
   /** Whether the log commits anything. */
   boolean quorum = true;
 
-  /** Whether the engine finishes, at once, the stages that cluster loaded rows. */
+  /** Whether the nodes finish, at once, the passes and stages that cluster rows. */
   boolean clusters = true;
 
   /** The tables that the nodes report that they lack, and that no node has. */
@@ -373,6 +379,7 @@ final class LeaderFixture implements Consensus {
       repeatedSuspicions.forEach(leader.membership()::suspicion);
       leader.step();
       sealClusterings();
+      makePasses();
     }
   }
 
@@ -430,11 +437,62 @@ final class LeaderFixture implements Consensus {
               .placement()
               .get(placement.partition() % state().view().placement().size())
               .holders();
-      ask(
-          new LeaderRequest.RecordBlock(
-              load, new LoadedBlock(part, statistics), holders, placement.holdersVersion()),
-          LeaderReply.Done.class);
+      boolean isStaged = state().get(LoadEntry.class, load).isStaged();
+      record(
+          load,
+          new LoadedBlock(part, statistics, isStaged ? holders.subList(0, 1) : holders),
+          placement);
     }
+  }
+
+  LeaderReply.BlockVerdict record(
+      long load, LoadedBlock block, LeaderReply.BlockPlacement placement) {
+    var stored = new StoredBlock(block, placement.holdersVersion());
+    return ask(
+            new LeaderRequest.RecordBlocks(ADA, load, List.of(stored)),
+            LeaderReply.BlockVerdicts.class)
+        .verdicts()
+        .getFirst();
+  }
+
+  /** Tells the leader what a node is doing for passes, and returns its tasks. */
+  LeaderReply.PassTasks reportPasses(NodeId node, PassStatus status) {
+    long id = ++serial;
+    leader.ask(
+        node,
+        new ControlMessage.Call(id, HistoryPosition.NONE, new LeaderRequest.ReportPasses(status)));
+    pass(50);
+    return assertInstanceOf(LeaderReply.PassTasks.class, replies.get(id));
+  }
+
+  private void makePasses() {
+    state().all(Pass.class).stream()
+        .filter(pass -> clusters && pass.isRunning())
+        .forEach(this::make);
+  }
+
+  /** The pass makes one part, with the statistics of its inputs. */
+  void make(Pass pass) {
+    Statistics rows =
+        pass.inputs().stream()
+            .map(input -> state().table(input).statistics())
+            .reduce(Statistics::plus)
+            .orElseThrow();
+    List<PassStatus.Made> made = new ArrayList<>();
+    made.add(
+        new PassStatus.Made(
+            new PassTask(pass.table(), 0),
+            List.of(new Part(pass.table(), 0, 0, rows.rows(), partBytes, 0)),
+            rows));
+    while (made.size() < pass.shape().partitions()) {
+      made.add(
+          new PassStatus.Made(
+              new PassTask(pass.table(), made.size()), List.of(), Statistics.EMPTY));
+    }
+    var _ =
+        deliver(
+            new LeaderRequest.ReportPasses(new PassStatus(List.of(), made, List.of(), List.of())),
+            Optional.empty());
   }
 
   /** Loads a data set, and returns its table. */

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,15 +26,17 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.Pass;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
-import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.PassTask;
 import org.junit.jupiter.api.Test;
 
 class LoadingTest {
@@ -52,7 +55,7 @@ class LoadingTest {
   }
 
   @Test
-  void aLoadThatHasLostABlockAndItsClientRunsNoStageUntilTheClientReturns() {
+  void aLoadThatHasLostABlockAndItsClientRunsNoTaskUntilTheClientReturns() {
     cluster.clusters = false;
     LoadRequest request =
         new LoadRequest(
@@ -70,26 +73,29 @@ class LoadingTest {
     LeaderRequest close = new LeaderRequest.CloseLoad(ADA, load, 1);
     var _ = cluster.send(close);
     cluster.pass(120_000);
-    List<Long> stages = stages();
-    assertEquals(1, stages.size());
-
-    cluster.unavailable.add(load);
+    assertEquals(1, tasks());
+    Part block = cluster.state().parts(load).getFirst();
+    cluster.reportPasses(
+        Members.id(0), new PassStatus(List.of(), List.of(), List.of(), List.of(block)));
     for (int poll = 0; poll < 4; poll++) {
       var _ = cluster.deliver(close, Optional.empty());
       cluster.pass(30_000);
     }
-    assertEquals(stages, stages());
+    assertEquals(1, tasks());
     cluster.pass(60_000);
-    assertEquals(List.of(), stages());
+    assertEquals(0, tasks());
 
     cluster.replaceLeader();
     var status = cluster.send(close);
     cluster.pass(2_000);
     assertEquals(
         Optional.of(
-            new LeaderReply.Clustering(new ClusteringStatus(false, Map.of("edge", List.of(0))))),
+            new LeaderReply.Clustering(
+                new ClusteringStatus(
+                    false, Map.of("edge", List.of(0)), Map.of("edge", List.of())))),
         status.get());
-    cluster.unavailable.clear();
+    cluster.putBlock(load, 0, 10);
+    assertEquals(1, tasks());
     cluster.clusters = true;
     cluster.pass(2_000);
     assertEquals(10, commit(load, 1).relations().getFirst().rows());
@@ -105,14 +111,29 @@ class LoadingTest {
     cluster.pass(2_000);
     cluster.unavailable.add(load);
     cluster.pass(120_000);
-    ExpectedFailure.of(
-        "bugs/abandoned-load-holds-up-moves.md",
-        "a stage waits",
-        () -> assertEquals(List.of(), stages(), "a stage waits"));
+    assertEquals(0, tasks());
   }
 
-  private List<Long> stages() {
-    return cluster.state().all(RunningStage.class).stream().map(RunningStage::id).toList();
+  /** How many tasks an idle node is given of those that it owns. */
+  private long tasks() {
+    PassStatus idle = new PassStatus(List.of(), List.of(), List.of(), List.of());
+    return cluster.reportPasses(Members.id(0), idle).start().stream()
+        .filter(task ->
+            cluster.state().view().placement().get(task.partition()).owner().equals(Members.id(0)))
+        .count();
+  }
+
+  /** Every attempt at one partition fails, until the leader gives the pass up. */
+  private void failPass(long load) {
+    PassTask task = new PassTask(cluster.state().get(LoadEntry.class, load).passes().getFirst(), 0);
+    var attempt = new PassStatus.Attempt(task, PassStatus.Step.PULLING, 0, Set.of());
+    var failed = new PassStatus.Failed(task, "the disk is full");
+    for (int node = 0; node < 3; node++) {
+      cluster.reportPasses(
+          Members.id(node), new PassStatus(List.of(attempt), List.of(), List.of(), List.of()));
+      cluster.reportPasses(
+          Members.id(node), new PassStatus(List.of(), List.of(), List.of(failed), List.of()));
+    }
   }
 
   @Test
@@ -131,10 +152,7 @@ class LoadingTest {
         new NodeIdentity(was.id(), was.host(), 1, was.memoryBytes(), 99, 99, "data", "", 3, ""));
     cluster.pass(30_000);
     assertTrue(cluster.state().view().isWherePlaced(part, holders));
-    LoadedBlock block = new LoadedBlock(part, Statistics.counted(1));
-    cluster.ask(
-        new LeaderRequest.RecordBlock(load, block, holders, placement.holdersVersion()),
-        LeaderReply.Done.class);
+    cluster.record(load, new LoadedBlock(part, Statistics.counted(1), holders), placement);
     assertEquals(List.of(part), cluster.state().parts(load));
   }
 
@@ -199,7 +217,7 @@ class LoadingTest {
     cluster.putBlock(load, 0, 100);
     cluster.clusters = false;
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
-    cluster.send(new LeaderRequest.Cancel(ADA, cluster.state().get(LoadEntry.class, load).query()));
+    failPass(load);
 
     assertInstanceOf(LeaderReply.Datasets.class, reply.get().orElseThrow());
     assertEquals(List.of(load), cluster.segmentsOf("sky"));
@@ -238,7 +256,7 @@ class LoadingTest {
     cluster.disk = new DiskUsage(1 << 30, 0, Optional.of("the disk is full"));
 
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
-    cluster.send(new LeaderRequest.Cancel(ADA, cluster.state().get(LoadEntry.class, load).query()));
+    failPass(load);
     return reply;
   }
 
@@ -248,7 +266,7 @@ class LoadingTest {
     cluster.putBlock(load, 0, 100);
     cluster.clusters = false;
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
-    cluster.lacking.add(cluster.state().all(RunningStage.class).getFirst().id());
+    cluster.lacking.add(cluster.state().all(Pass.class).getFirst().table());
     cluster.clusters = true;
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());

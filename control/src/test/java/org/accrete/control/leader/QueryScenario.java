@@ -182,8 +182,7 @@ abstract class QueryScenario {
         0,
         true,
         Map.of(),
-        Invocation.NONE,
-        Map.of());
+        Invocation.NONE);
   }
 
   long submit(Caller caller, QueryRequest request) {

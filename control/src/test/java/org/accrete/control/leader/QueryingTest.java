@@ -220,8 +220,7 @@ class QueryingTest extends QueryScenario {
                 0,
                 replace,
                 Map.of(),
-                Invocation.NONE,
-                Map.of());
+                Invocation.NONE);
     assertTrue(refusal(save.apply(false)).contains("--replace"));
     assertEquals(
         Refusal.Kind.FORBIDDEN,

@@ -25,8 +25,8 @@ import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
+import org.accrete.control.state.Pass;
 import org.accrete.control.state.ReplicaSet;
-import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Route;
@@ -114,14 +114,16 @@ class RepartitioningTest extends QueryScenario {
   }
 
   private void finishLoad(long load) {
-    long query = cluster.state().get(LoadEntry.class, load).query();
-    for (int second = 0;
-        second < 600 && cluster.state().find(RunningStage.class, query).isEmpty();
-        second++) {
+    for (int second = 0; second < 600 && passesOf(load).isEmpty(); second++) {
+      var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
       cluster.pass(1_000);
     }
-    seal(stage(query));
+    cluster.make(cluster.state().get(Pass.class, passesOf(load).getFirst()));
     cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
+  }
+
+  private List<Long> passesOf(long load) {
+    return cluster.state().get(LoadEntry.class, load).passes();
   }
 
   @Test

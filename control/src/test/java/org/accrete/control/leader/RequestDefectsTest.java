@@ -26,6 +26,7 @@ import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.message.StoredBlock;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadedBlock;
@@ -40,6 +41,7 @@ import org.accrete.control.state.TablePin;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.testing.MethodHook;
+import org.accrete.runtime.port.PassStatus;
 import org.junit.jupiter.api.Test;
 
 /** For each kind of request, throws from each method in turn that the leader calls for it. */
@@ -94,8 +96,10 @@ class RequestDefectsTest {
           new LeaderRequest.BeginReplacement(ADA, more),
           new LeaderRequest.BeginSnapshotDrop(ADA, "id", "sky", SnapshotList.parse("1")),
           new LeaderRequest.PlaceBlock(ADA, load, "edge", 1, EDGE.types(), 10),
-          new LeaderRequest.RecordBlock(load, block, Members.ids(0, 1), 0),
-          new LeaderRequest.RecordMerge(edges, List.of(), block.statistics()),
+          new LeaderRequest.RecordBlocks(ADA, load, List.of(new StoredBlock(block, 0))),
+          new LeaderRequest.ReportPasses(
+              new PassStatus(List.of(), List.of(), List.of(), List.of(block.part()))),
+          new LeaderRequest.RecordMerge(edges, 0, List.of(), block.statistics()),
           new LeaderRequest.FailMerge(edges, "it failed"),
           new LeaderRequest.FindLoad(ADA, load),
           new LeaderRequest.CloseLoad(ADA, load, 1),

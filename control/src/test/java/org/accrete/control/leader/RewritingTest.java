@@ -167,7 +167,7 @@ class RewritingTest {
   private void report(long table) {
     List<Part> parts = List.of(new Part(table, 0, 0, 110, 100, 0));
     cluster.ask(
-        new LeaderRequest.RecordMerge(table, parts, Statistics.counted(110)),
+        new LeaderRequest.RecordMerge(table, 0, parts, Statistics.counted(110)),
         LeaderReply.Done.class);
     cluster.pass(200);
   }

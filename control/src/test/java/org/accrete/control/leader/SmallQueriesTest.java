@@ -184,7 +184,7 @@ class SmallQueriesTest {
     long merged = cluster.state().all(Rewrite.class).getFirst().id();
     cluster.ask(
         new LeaderRequest.RecordMerge(
-            merged, List.of(new Part(merged, 0, 0, 110, 100, 0)), Statistics.counted(110)),
+            merged, 0, List.of(new Part(merged, 0, 0, 110, 100, 0)), Statistics.counted(110)),
         LeaderReply.Done.class);
     cluster.pass(500);
 

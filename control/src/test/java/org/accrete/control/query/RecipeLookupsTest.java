@@ -122,8 +122,7 @@ class RecipeLookupsTest {
     var options =
         new Invocation(library, "", datasets, use, Map.of(), List.of(), List.of(), Map.of(), 0);
     var request =
-        new QueryRequest(
-            "", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options, Map.of());
+        new QueryRequest("", "p.dl", linked, box, Map.of(), box, 0, 0, false, Map.of(), options);
     var stored =
         new Recipe(2, request, List.of(new Recipe.Input("box", "e", 1)), List.of("p"), List.of());
     return RecipeLookups.completed(stored);

@@ -57,11 +57,12 @@ class LargeUpdateTest {
               Caller.OPERATOR,
               load,
               LoadEntry.Phase.OPEN,
-              0,
+              List.of(),
               ResourceUsage.NONE,
               false,
               false,
-              0));
+              0,
+              List.of()));
     }
     at(Members.id(0))
         .update(

@@ -34,7 +34,9 @@ public interface Network {
     /**
      * Small queries and the rows that they fetch. These too are dropped when their link is busy.
      */
-    SMALL_QUERIES(true);
+    SMALL_QUERIES(true),
+    /** The ranges that the makers of a pass ask for, and get. They travel with parts. */
+    RANGES(false);
 
     private final boolean urgent;
 

@@ -37,7 +37,10 @@ public interface PartStorage {
    */
   CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes);
 
-  /** Deletes this node's copy of a temporary run. Whoever has it open can go on reading it. */
+  /**
+   * Deletes this node's copy of a temporary run, or of a staged block that its load has not taken.
+   * Whoever has it open can go on reading it.
+   */
   void discard(Part run);
 
   /** As {@link #open}, but gives nothing if this node has no good copy, and fetches none. */

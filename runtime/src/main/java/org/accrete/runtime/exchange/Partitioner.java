@@ -3,11 +3,12 @@ package org.accrete.runtime.exchange;
 import java.util.Arrays;
 import java.util.List;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 import org.accrete.core.table.KeyColumns;
 
 /** Works out which partition each row of a channel is for. */
-final class Partitioner {
+public final class Partitioner {
   /** The row is for every partition. */
   static final int ALL = -1;
 
@@ -28,8 +29,18 @@ final class Partitioner {
   private int[] relayByPartition = {};
 
   Partitioner(Channel channel, int partitions, int vectorRows) {
-    this.route = channel.route();
-    this.hubsOnly = channel.hubsOnly();
+    this(channel.types(), channel.route(), channel.hubsOnly(), partitions, vectorRows);
+  }
+
+  /** For rows that take no channel. */
+  public Partitioner(List<Type> types, Route route, int partitions, int vectorRows) {
+    this(types, route, false, partitions, vectorRows);
+  }
+
+  private Partitioner(
+      List<Type> types, Route route, boolean hubsOnly, int partitions, int vectorRows) {
+    this.route = route;
+    this.hubsOnly = hubsOnly;
     this.partitions = partitions;
     Route.Sliced general =
         switch (route) {
@@ -37,8 +48,8 @@ final class Partitioner {
           case Route.Hashed hashed -> new Route.Sliced(hashed.key(), List.of(), List.of());
           default -> new Route.Sliced(List.of(), List.of(), List.of());
         };
-    key = new KeyColumns(channel.types(), general.key());
-    spread = new KeyColumns(channel.types(), general.spread());
+    key = new KeyColumns(types, general.key());
+    spread = new KeyColumns(types, general.spread());
     hubs = general.hubs().stream().mapToLong(Long::longValue).sorted().toArray();
     for (long hub : hubs) {
       mayBeHub[(int) hub & (mayBeHub.length - 1)] = true;
@@ -52,7 +63,7 @@ final class Partitioner {
   }
 
   /** Sets {@code targets[0..count)} for rows that are now in partition {@code from}. */
-  void route(long[][] columns, int count, int from, int[] targets) {
+  public void route(long[][] columns, int count, int from, int[] targets) {
     if (route instanceof Route.Everywhere || route instanceof Route.Anywhere) {
       Arrays.fill(targets, 0, count, route instanceof Route.Everywhere ? ALL : from);
       return;

@@ -16,14 +16,15 @@ import org.accrete.core.table.TableImage;
  * Sorts any number of rows. Those that do not fit in a share of the memory become packed runs,
  * which may spill, since they are only written and read in order.
  */
-final class ExternalSort implements AutoCloseable {
+public final class ExternalSort implements AutoCloseable {
   private final RunSchema schema;
   private final RunContext context;
   private final List<TableImage> runs = new ArrayList<>();
   private final Reservation room;
   private RunSorter sorter;
+  private int checkedRows;
 
-  ExternalSort(RunSchema schema, RunContext context) {
+  public ExternalSort(RunSchema schema, RunContext context) {
     this.schema = schema;
     this.context = context;
     room = context.memory().reserve();
@@ -37,29 +38,42 @@ final class ExternalSort implements AutoCloseable {
 
   RowCursor of(List<RowCursor> sources, RowMerge merge) {
     sources.forEach(rows -> add(rows, merge));
+    return sorted(merge);
+  }
+
+  /** The rows that have been added, in order, for as long as this is open. */
+  public RowCursor sorted(RowMerge merge) {
     List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
     runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
     return RunMerger.merge(cursors, schema, merge, context);
   }
 
-  private void add(RowCursor rows, RowMerge merge) {
-    int step = context.limits().batchRows();
-    for (boolean more = true; more; ) {
-      long before = sorter.size();
-      rows.drainTo(sorter, step);
-      more = sorter.size() - before == step;
-      room.resize(sorter.bytes());
-      // However small the share is, the runs must be few enough to merge at once.
-      if (more && room.isOverShare() && sorter.size() > (long) step * runs.size()) {
-        runs.add(
-            TableImage.ordered(
-                sorter.sorted(merge),
-                schema,
-                new RunContext(context.memory().cold(), context.symbols(), context.limits())));
-        sorter.close();
-        sorter = new RunSorter(schema, context);
-      }
+  public void add(long[][] columns, int count, RowMerge merge) {
+    if (sorter.size() >= checkedRows + context.limits().batchRows()) {
+      flushIfLarge(merge);
     }
+    sorter.add(columns, count);
+  }
+
+  private void add(RowCursor rows, RowMerge merge) {
+    rows.drainTo((columns, count) -> add(columns, count, merge));
+    room.resize(sorter.bytes());
+  }
+
+  private void flushIfLarge(RowMerge merge) {
+    room.resize(sorter.bytes());
+    // However small the share is, the runs must be few enough to merge at once.
+    if ((room.isOverShare() && sorter.size() > (long) context.limits().batchRows() * runs.size())
+        || sorter.size() >= context.limits().runRows() / 2) {
+      runs.add(
+          TableImage.ordered(
+              sorter.sorted(merge),
+              schema,
+              new RunContext(context.memory().cold(), context.symbols(), context.limits())));
+      sorter.close();
+      sorter = new RunSorter(schema, context);
+    }
+    checkedRows = sorter.size();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.DatasetInfo;
@@ -21,6 +23,7 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.WrittenBlock;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
@@ -33,6 +36,8 @@ import org.accrete.workloads.GeneratorSpec;
 final class LoadRoutes {
   /** For compiling a schema, listing files, and a reply of some 100,000 tasks. */
   private static final int SOURCE_HEAP_BYTES = 36 << 20;
+
+  private static final int MOST_UNRECORDED_BLOCKS = 8;
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -64,7 +69,7 @@ final class LoadRoutes {
     routeTable.add(
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
-        request -> limit.runInBackground(request.caller(), () -> put(request)));
+        request -> store(request, written -> put(request, written)));
     routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
@@ -147,13 +152,22 @@ final class LoadRoutes {
                         SnapshotList.parse(drop.snapshots())))));
   }
 
-  private LoadApi.Receipt put(RouteRequest request) {
+  /** Waits for the leader to record the blocks only once the next request can have the place. */
+  private LoadApi.Receipt store(
+      RouteRequest request, Function<List<WrittenBlock>, LoadApi.Receipt> write) {
+    List<WrittenBlock> written = new ArrayList<>();
+    LoadApi.Receipt receipt = limit.runInBackground(request.caller(), () -> write.apply(written));
+    written.forEach(block -> await(block.recorded()));
+    return receipt;
+  }
+
+  private LoadApi.Receipt put(RouteRequest request, List<WrittenBlock> written) {
     RequestHeap.Room room = request.room();
     // The file's list of symbols takes about as much again as the dictionary.
     SymbolDictionary symbols = new SymbolDictionary(more -> room.resize(room.bytes() + 2 * more));
     RowBlock rows = RowBlock.decodeInput(request.body(), symbols);
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
-    store(request, request.text("relation"), block, rows);
+    written.add(write(request, request.text("relation"), block, rows));
     return new LoadApi.Receipt(1, rows.rows(), null);
   }
 
@@ -166,10 +180,11 @@ final class LoadRoutes {
     request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));
     LoadTaskReader.Split split = tasks.reader().open(task);
     request.room().await(measuring.run(request.caller(), split::heapBytes) + generatorBytes);
-    return limit.runInBackground(request.caller(), () -> read(request, split));
+    return store(request, written -> read(request, split, written));
   }
 
-  private LoadApi.Receipt read(RouteRequest request, LoadTaskReader.Split split) {
+  private LoadApi.Receipt read(
+      RouteRequest request, LoadTaskReader.Split split, List<WrittenBlock> written) {
     AtomicInteger blocks = new AtomicInteger();
     AtomicLong rows = new AtomicLong();
     split.read(block -> {
@@ -178,7 +193,10 @@ final class LoadRoutes {
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
       int number = split.firstBlock() + blocks.getAndIncrement();
-      store(request, split.relation(), number, block.requireShortSymbols());
+      written.add(write(request, split.relation(), number, block.requireShortSymbols()));
+      if (written.size() > MOST_UNRECORDED_BLOCKS) {
+        await(written.removeFirst().recorded());
+      }
       rows.addAndGet(block.rows());
     });
     int first = split.firstBlock() / LoadTask.BLOCKS_PER_SPLIT;
@@ -197,8 +215,8 @@ final class LoadRoutes {
     return relation + "/" + split;
   }
 
-  private void store(RouteRequest request, String relation, int block, RowBlock rows) {
-    await(service.putBlock(request.caller(), request.id("load"), relation, block, rows));
+  private WrittenBlock write(RouteRequest request, String relation, int block, RowBlock rows) {
+    return await(service.writeBlock(request.caller(), request.id("load"), relation, block, rows));
   }
 
   private LoadApi.Clustering close(RouteRequest request) {
@@ -206,13 +224,19 @@ final class LoadRoutes {
     ClusteringStatus status =
         await(
             service.from(request.origin()).closeLoad(request.caller(), request.id("load"), blocks));
-    Set<String> lost = new TreeSet<>();
-    status
-        .lostBlocks()
-        .forEach((relation, numbers) ->
-            numbers.forEach(
-                block -> lost.add(splitName(relation, block / LoadTask.BLOCKS_PER_SPLIT))));
-    return new LoadApi.Clustering(status.ended(), List.copyOf(lost), status.lostBlocks());
+    return new LoadApi.Clustering(
+        status.ended(),
+        splitsOf(status.lostBlocks()),
+        status.lostBlocks(),
+        splitsOf(status.slowBlocks()));
+  }
+
+  private static List<String> splitsOf(Map<String, List<Integer>> blocks) {
+    Set<String> splits = new TreeSet<>();
+    blocks.forEach((relation, numbers) ->
+        numbers.forEach(
+            block -> splits.add(splitName(relation, block / LoadTask.BLOCKS_PER_SPLIT))));
+    return List.copyOf(splits);
   }
 
   private DatasetInfo commit(RouteRequest request) {

@@ -225,8 +225,7 @@ final class QueryRoutes {
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L),
         given.replace(),
         Map.of(),
-        Invocations.of(given, linked.program(), facts),
-        Map.of());
+        Invocations.of(given, linked.program(), facts));
   }
 
   private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {

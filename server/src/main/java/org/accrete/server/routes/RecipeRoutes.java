@@ -81,8 +81,7 @@ record RecipeRoutes(ClusterService service) {
                 given.only(),
                 given.facts(),
                 given.factRows(),
-                0),
-            Map.of());
+                0));
     List<Recipe.Lookup> lookups =
         Stream.ofNullable(info.lookups())
             .flatMap(List::stream)

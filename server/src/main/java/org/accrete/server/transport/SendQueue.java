@@ -39,11 +39,12 @@ final class SendQueue {
   }
 
   /**
-   * Downloads and checkpoint streams mend their own gaps, and calls are repeated, so losing these
-   * frames costs no epoch.
+   * Downloads, passes and checkpoint streams mend their own gaps, and calls are repeated, so losing
+   * these frames costs no epoch.
    */
   static boolean isSheddable(Traffic traffic) {
     return traffic == Traffic.PARTS
+        || traffic == Traffic.RANGES
         || traffic == Traffic.LINK_CHECKS
         || traffic == Traffic.FACT_LINK_CHECKS
         || traffic == Traffic.URGENT_LINK_CHECKS

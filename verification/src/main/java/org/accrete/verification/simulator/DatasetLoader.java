@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
@@ -152,11 +153,12 @@ final class DatasetLoader {
             service -> service.closeLoad(caller, load, puts.size()))
         .thenCompose(status -> {
           List<CompletableFuture<Void>> again = new ArrayList<>();
-          status
-              .lostBlocks()
-              .forEach((relation, lost) ->
-                  lost.forEach(block ->
-                      again.add(Objects.requireNonNull(puts.get(relation + "/" + block)).get())));
+          Stream.of(status.lostBlocks(), status.slowBlocks())
+              .forEach(blocks ->
+                  blocks.forEach((relation, lost) ->
+                      lost.forEach(block ->
+                          again.add(
+                              Objects.requireNonNull(puts.get(relation + "/" + block)).get()))));
           CompletableFuture<Void> stored =
               CompletableFuture.allOf(again.toArray(CompletableFuture<?>[]::new));
           return status.ended() ? stored : stored.thenCompose(_ -> awaitClustering(load, puts));

@@ -104,7 +104,7 @@ final class InterpretedQuery {
         StoredNames.toCluster(relation),
         List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
     clustering.stored.put(StoredNames.rest(relation), segments);
-    while (ClusteringPlanner.next(Map.of(relation, key), Map.of(), clustering.context())
+    while (ClusteringPlanner.next(Map.of(relation, key), clustering.context())
         instanceof NextAction.Run run) {
       clustering.interpret(run.stage());
     }

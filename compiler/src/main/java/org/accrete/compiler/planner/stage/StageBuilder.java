@@ -146,11 +146,7 @@ public final class StageBuilder {
   }
 
   public void build(Index index) {
-    build(index, _ -> List.of());
-  }
 
-  /** An index of only those rows that pass their source's filters. */
-  public void build(Index index, Function<Source, List<Step>> filters) {
     int store = add(storeOf(index), index.ownRows());
     List<Integer> row = Lists.upTo(index.columns().size());
     Step last =
@@ -161,7 +157,7 @@ public final class StageBuilder {
         index.table().types(),
         index.columns(),
         bindings -> scan(index.stats().name(), index.ownRowSources(), bindings),
-        source -> Lists.plus(filters.apply(source), last));
+        _ -> List.of(last));
   }
 
   /** A stage with no other work has room for any index. */

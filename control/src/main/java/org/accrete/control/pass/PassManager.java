@@ -1,0 +1,298 @@
+package org.accrete.control.pass;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.MadePart;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Pass;
+import org.accrete.control.state.TableDescription;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.PassTask;
+
+/**
+ * Takes passes from their start to a whole table.
+ *
+ * <p>Invariant: a table is described only when every partition has exactly one {@link MadePart}.
+ * The first that is reported counts, and is logged by itself, so no fault and no new leader undoes
+ * it. It is removed only if every copy of its file is lost, and the partition is then made again.
+ */
+public final class PassManager {
+  private static final long REVIEW_MILLIS = 100;
+  private static final int MOST_FAILURES_OF_A_TASK = 3;
+
+  /** A node that was only paused is back by then, with its copies. */
+  private static final long REPAIR_AFTER_MILLIS = 5_000;
+
+  /** By then indexes have been evicted, or a node whose own disk is at fault has been spared. */
+  private static final long REFUSAL_GRACE_MILLIS = 6_000;
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final TaskDealer dealer;
+  private final StagedBlocks staged;
+  private final Map<Long, TaskBoard> boards = new TreeMap<>();
+  private final Set<Long> heldBack = new HashSet<>();
+  private long reviewAtMillis;
+  private long roomAtMillis;
+  private long listedEpoch;
+  private long listedAtMillis;
+
+  /** A task of at most {@code smallTaskRows} rows takes little time and memory. */
+  public PassManager(WorkingState workingState, ReplicaTracker replicaTracker, long smallTaskRows) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    dealer = new TaskDealer(state, smallTaskRows);
+    staged = new StagedBlocks(workingState);
+    roomAtMillis = workingState.millis();
+  }
+
+  public StagedBlocks staged() {
+    return staged;
+  }
+
+  /** Deletes the pass, and with it its table unless a data set has taken that. */
+  public void end(Pass pass) {
+    state.all(MadePart.class, pass.table()).forEach(workingState::remove);
+    staged.forget(pass.inputs().getFirst());
+    workingState.remove(pass);
+    boards.remove(pass.table());
+    heldBack.remove(pass.table());
+  }
+
+  /** While a pass is held back, no node holds memory for it. */
+  public void holdBack(Pass pass, boolean held) {
+    var _ = held ? heldBack.add(pass.table()) : heldBack.remove(pass.table());
+  }
+
+  /** How much of the pass is done, from 0 to 1. */
+  public double done(Pass pass) {
+    return pass.isRunning() ? board(pass).done() : 1;
+  }
+
+  /** Takes a node's report, once the log has room for it, and answers with the node's tasks. */
+  public DeferredReply report(NodeId node, PassStatus status) {
+    long bytes = status.made().stream().mapToLong(made -> made.statistics().heapBytes()).sum();
+    return () ->
+        workingState.tryReserveLog(bytes) ? Optional.of(take(node, status)) : Optional.empty();
+  }
+
+  private LeaderReply take(NodeId node, PassStatus status) {
+    long now = workingState.millis();
+    status.made().forEach(made -> record(node, made));
+    status.failed().forEach(failed -> record(node, failed));
+    staged.absent(status.absent(), node);
+    Map<Long, List<PassStatus.Attempt>> wanted = new HashMap<>();
+    List<PassTask> cancelled = new ArrayList<>();
+    for (PassStatus.Attempt attempt : status.running()) {
+      if (isWanted(attempt.task()) && !heldBack.contains(attempt.task().table())) {
+        wanted.computeIfAbsent(attempt.task().table(), _ -> new ArrayList<>()).add(attempt);
+      } else {
+        cancelled.add(attempt.task());
+      }
+    }
+    List<TaskBoard> running = running().stream().map(this::board).toList();
+    running.forEach(board -> board.heard(node, wanted.getOrDefault(board.table, List.of()), now));
+    List<TaskBoard> open = running.stream().filter(each -> !heldBack.contains(each.table)).toList();
+    return new LeaderReply.PassTasks(dealer.deal(node, open, now), cancelled);
+  }
+
+  private boolean isWanted(PassTask task) {
+    return find(task).filter(pass -> !board(pass).made.get(task.partition())).isPresent();
+  }
+
+  private Optional<Pass> find(PassTask task) {
+    return state.find(Pass.class, task.table()).filter(Pass::isRunning);
+  }
+
+  private void record(NodeId node, PassStatus.Made made) {
+    PassTask task = made.task();
+    if (isWanted(task)) {
+      workingState.put(
+          new MadePart(task.table(), task.partition(), made.parts(), made.statistics()));
+      TaskBoard board = board(find(task).orElseThrow());
+      board.made.set(task.partition());
+      workingState.attempts().onUndo(() -> board.made.clear(task.partition()));
+      board.finished(node, task.partition(), workingState.millis());
+    }
+  }
+
+  private void record(NodeId node, PassStatus.Failed failed) {
+    PassTask task = failed.task();
+    if (isWanted(task)) {
+      Pass pass = find(task).orElseThrow();
+      workingState.logAfterCommit(
+          "a part of load %d could not be made: %s".formatted(pass.load(), failed.reason()));
+      int failures = board(pass).failed(node, task.partition(), workingState.millis());
+      if (failures >= MOST_FAILURES_OF_A_TASK) {
+        workingState.put(pass.failed(failed.reason()));
+      }
+    }
+  }
+
+  private List<Pass> running() {
+    return state.all(Pass.class).stream().filter(Pass::isRunning).toList();
+  }
+
+  private TaskBoard board(Pass pass) {
+    return boards.computeIfAbsent(
+        pass.table(),
+        table -> {
+          TaskBoard board =
+              new TaskBoard(
+                  table,
+                  pass.load(),
+                  state.rows(pass.inputs()),
+                  pass.shape().partitions(),
+                  workingState.millis());
+          state.all(MadePart.class, table).forEach(part -> board.made.set(part.partition()));
+          return board;
+        });
+  }
+
+  public void step() {
+    long now = workingState.millis();
+    if (state.count(Pass.class) == 0) {
+      roomAtMillis = now;
+      return;
+    }
+    for (Pass pass : running()) {
+      if (board(pass).made.cardinality() == pass.shape().partitions()) {
+        describe(pass);
+      }
+    }
+    if (now >= reviewAtMillis) {
+      reviewAtMillis = now + REVIEW_MILLIS;
+      forgetLostParts();
+      listMadeParts(now);
+      failIfDisksAreFull(now);
+      running().stream()
+          .filter(pass -> InputHolders.hasStagedBlocks(pass, state))
+          .forEach(pass -> staged.review(pass.inputs().getFirst(), lagging(board(pass), now)));
+    }
+  }
+
+  /** The table's sample waits for room in the log. */
+  private void describe(Pass pass) {
+    List<MadePart> made = state.all(MadePart.class, pass.table());
+    long sampleBytes = made.stream().mapToLong(part -> part.statistics().heapBytes()).sum();
+    if (workingState.tryReserveLog(Math.min(sampleBytes, pass.sampleBytes()))) {
+      Statistics statistics =
+          made.stream().map(MadePart::statistics).reduce(Statistics.EMPTY, Statistics::plus);
+      Pass.Shape shape = pass.shape();
+      workingState.putTable(
+          new Table(pass.table(), shape.types(), shape.route(), shape.key(), statistics)
+              .withSampleOf(pass.sampleBytes()),
+          partsOf(pass));
+      workingState.put(pass.withMade(true));
+      workingState.put(state.epoch().nextReportVersion());
+      boards.remove(pass.table());
+    }
+  }
+
+  private List<Part> partsOf(Pass pass) {
+    return state.all(MadePart.class, pass.table()).stream()
+        .sorted(Comparator.comparingInt(MadePart::partition))
+        .flatMap(made -> made.parts().stream())
+        .toList();
+  }
+
+  private void forgetLostParts() {
+    Set<Long> incomplete = replicaTracker.unavailable();
+    for (Pass pass : state.all(Pass.class)) {
+      Set<Part> lost = incomplete.contains(pass.table()) ? replicaTracker.lostParts() : Set.of();
+      List<MadePart> gone =
+          lost.isEmpty()
+              ? List.of()
+              : state.all(MadePart.class, pass.table()).stream()
+                  .filter(made -> !Collections.disjoint(made.parts(), lost))
+                  .toList();
+      if (!gone.isEmpty()) {
+        gone.forEach(workingState::remove);
+        state.find(TableDescription.class, pass.table()).ifPresent(workingState::remove);
+        workingState.put(new TableParts(pass.table(), partsOf(pass)));
+        workingState.put(pass.withMade(false));
+        workingState.put(state.epoch().nextReportVersion());
+        boards.remove(pass.table());
+      }
+    }
+  }
+
+  /**
+   * Lists the parts so far as their table's, so that copies that a lost node had are made again
+   * beside the pass. Listing each part as it came would have every node hear of every one.
+   */
+  private void listMadeParts(long now) {
+    if (listedEpoch == state.epoch().number()) {
+      listedAtMillis = now;
+    } else if (now - listedAtMillis >= REPAIR_AFTER_MILLIS) {
+      listedEpoch = state.epoch().number();
+      running().stream()
+          .map(pass -> new TableParts(pass.table(), partsOf(pass)))
+          .filter(listed -> !listed.parts().isEmpty())
+          .forEach(workingState::put);
+    }
+  }
+
+  /** While a node is away its copies may fill the others' disks, and it may soon be back. */
+  private void failIfDisksAreFull(long now) {
+    Optional<String> refusal =
+        state.view().liveIds().stream()
+            .flatMap(node ->
+                replicaTracker.disk(node).flatMap(disk -> disk.refusal()).stream()
+                    .filter(_ -> state.view().holdsAnyPartition(node))
+                    .map(reason -> "on node " + node + ", " + reason))
+            .findFirst()
+            .filter(_ -> state.members().stream().allMatch(Member::live));
+    roomAtMillis = refusal.isEmpty() ? now : roomAtMillis;
+    for (Pass pass : running()) {
+      if (now - Math.max(roomAtMillis, board(pass).seenMillis) >= REFUSAL_GRACE_MILLIS) {
+        workingState.put(pass.failed(refusal.orElseThrow()));
+      }
+    }
+  }
+
+  /** The sources that at least half of the nodes that pull call late. */
+  private Set<NodeId> lagging(TaskBoard board, long now) {
+    Map<NodeId, Integer> complaints = new HashMap<>();
+    int pulling = 0;
+    for (Map.Entry<NodeId, Map<Integer, TaskBoard.Attempt>> node : board.all().entrySet()) {
+      List<PassStatus.Attempt> attempts =
+          node.getValue().values().stream()
+              .filter(attempt -> dealer.isHeard(node.getKey(), attempt, now))
+              .map(attempt -> attempt.status)
+              .filter(status -> status.step().compareTo(PassStatus.Step.WRITING) < 0)
+              .toList();
+      pulling += attempts.isEmpty() ? 0 : 1;
+      attempts.stream()
+          .flatMap(status -> status.lateSources().stream())
+          .distinct()
+          .forEach(source -> complaints.merge(source, 1, Integer::sum));
+    }
+    int enough = Math.ceilDiv(pulling, 2);
+    return complaints.entrySet().stream()
+        .filter(each -> each.getValue() >= enough)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,165 @@
+package org.accrete.control.pass;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.HeldBlocks;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+
+/**
+ * Knows which nodes have a closed load's staged blocks, and which blocks should be made again.
+ *
+ * <p>Every maker needs every holder, so one that is down or lags holds them all up. Its blocks are
+ * wanted again once they have been waited for as long as making them would take. That wait at most
+ * doubles the cost of a real loss, and spares a short pause the remedy.
+ */
+public final class StagedBlocks {
+  /** About what one worker reads and stages. */
+  private static final double ROWS_PER_MILLI = 3_000;
+
+  private static final long MOST_PATIENCE_MILLIS = 5_000;
+
+  /** If more nodes lag, the whole cluster is slow, and more work would not help it. */
+  private static final int MOST_LAGGING_DIVISOR = 4;
+
+  /**
+   * Ordinals of blocks.
+   *
+   * @param lost no live node has these
+   * @param slow only nodes that lag have these
+   */
+  public record Wanted(Set<Integer> lost, Set<Integer> slow) {
+    public static final Wanted NONE = new Wanted(Set.of(), Set.of());
+
+    public boolean contains(int block) {
+      return lost.contains(block) || slow.contains(block);
+    }
+  }
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+
+  /** By table, since when each node has been down or has lagged. */
+  private final Map<Long, Map<NodeId, Long>> troubledSince = new HashMap<>();
+
+  private final Map<Long, Wanted> wanted = new HashMap<>();
+
+  StagedBlocks(WorkingState workingState) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  /** Lists the holders of a table that is being closed. */
+  public void list(long table, List<LoadedBlock> blocks) {
+    Map<NodeId, List<Integer>> byNode = new TreeMap<>();
+    for (LoadedBlock block : blocks) {
+      for (NodeId node : block.part().rows() > 0 ? block.holders() : List.<NodeId>of()) {
+        byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(block.part().ordinal());
+      }
+    }
+    byNode.forEach((node, held) -> workingState.put(new HeldBlocks(table, node, held, List.of())));
+  }
+
+  /** The node has made the block again. */
+  public void remade(Part block, NodeId node) {
+    HeldBlocks held = without(block.table(), node, Set.of(block.ordinal()));
+    workingState.put(
+        new HeldBlocks(
+            block.table(),
+            node,
+            held.blocks(),
+            Stream.concat(held.remade().stream(), Stream.of(block.ordinal())).toList()));
+    wanted(block.table()).lost().removeIf(each -> each == block.ordinal());
+    wanted(block.table()).slow().removeIf(each -> each == block.ordinal());
+  }
+
+  /** The node has no good file of these, which may be any inputs. */
+  void absent(List<Part> inputs, NodeId node) {
+    inputs.stream()
+        .collect(
+            Collectors.groupingBy(
+                Part::table, TreeMap::new, Collectors.mapping(Part::ordinal, Collectors.toSet())))
+        .forEach((table, ordinals) ->
+            state
+                .find(HeldBlocks.class, HeldBlocks.keyOf(table, node))
+                .ifPresent(_ -> workingState.put(without(table, node, ordinals))));
+  }
+
+  private HeldBlocks without(long table, NodeId node, Set<Integer> ordinals) {
+    HeldBlocks held =
+        state
+            .find(HeldBlocks.class, HeldBlocks.keyOf(table, node))
+            .orElse(new HeldBlocks(table, node, List.of(), List.of()));
+    Predicate<Integer> stays = block -> !ordinals.contains(block);
+    return new HeldBlocks(
+        table,
+        node,
+        held.blocks().stream().filter(stays).toList(),
+        held.remade().stream().filter(stays).toList());
+  }
+
+  /** As of the last {@link #review}. */
+  public Wanted wanted(long table) {
+    return wanted.computeIfAbsent(table, _ -> new Wanted(new TreeSet<>(), new TreeSet<>()));
+  }
+
+  /** Decides afresh which of the table's blocks are wanted, given the holders that lag. */
+  void review(long table, Set<NodeId> lagging) {
+    List<HeldBlocks> all = state.all(HeldBlocks.class, table);
+    List<Part> blocks = state.parts(table);
+    boolean areFew =
+        lagging.size() <= Math.max(1, state.view().live().size() / MOST_LAGGING_DIVISOR);
+    Map<NodeId, Long> before = troubledSince.getOrDefault(table, Map.of());
+    Map<NodeId, Long> troubled = new HashMap<>();
+    Set<NodeId> givenUp = new HashSet<>();
+    double blockMillis = millisToMake(table) / Math.max(1, blocks.size());
+    long heldFirst = 0;
+    for (HeldBlocks held : all) {
+      heldFirst += held.blocks().size();
+      if (!state.view().isLive(held.node()) || (areFew && lagging.contains(held.node()))) {
+        long since = before.getOrDefault(held.node(), workingState.millis());
+        troubled.put(held.node(), since);
+        double patience = blockMillis * (held.blocks().size() + held.remade().size());
+        if (workingState.millis() - since >= Math.min(MOST_PATIENCE_MILLIS, (long) patience)) {
+          givenUp.add(held.node());
+        }
+      }
+    }
+    troubledSince.put(table, troubled);
+    wanted.remove(table);
+    if (!givenUp.isEmpty() || heldFirst < blocks.size()) {
+      Map<Integer, List<NodeId>> holders = InputHolders.ofBlocks(table, state);
+      for (Part block : blocks) {
+        List<NodeId> nodes = holders.getOrDefault(block.ordinal(), List.of());
+        if (givenUp.containsAll(nodes)) {
+          boolean isLost = nodes.stream().noneMatch(state.view()::isLive);
+          (isLost ? wanted(table).lost() : wanted(table).slow()).add(block.ordinal());
+        }
+      }
+    }
+  }
+
+  private double millisToMake(long table) {
+    int workers = state.view().live().stream().mapToInt(each -> each.identity().workers()).sum();
+    return state.table(table).statistics().rows() / ROWS_PER_MILLI / Math.max(1, workers);
+  }
+
+  /** Nothing will read the table's blocks by these lists any more. */
+  public void forget(long table) {
+    state.all(HeldBlocks.class, table).forEach(workingState::remove);
+    troubledSince.remove(table);
+    wanted.remove(table);
+  }
+}

@@ -1,0 +1,173 @@
+package org.accrete.control.pass;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.PassStatus.Step;
+import org.accrete.runtime.port.PassTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives tasks to whoever has room for them. Any holder of a partition may make it, which costs no
+ * more bytes. A node takes the partitions that it owns, then those that their owners have not
+ * reached, and last those whose attempts are overdue.
+ */
+final class TaskDealer {
+  /** Small tasks have places of their own, so a small load never waits for a large one. */
+  private static final int PLACES_FOR_SMALL_TASKS = 16;
+
+  /** With two, one pulls while the other sorts. */
+  private static final int FEWEST_PLACES = 2;
+
+  /** A node that has missed so many reports is not counted on. */
+  private static final int MISSED_REPORTS = 4;
+
+  private final Catalogue state;
+  private final long smallTaskRows;
+  private final Map<NodeId, List<ReplicaSet>> heldByNode = new HashMap<>();
+  private final Map<NodeId, List<Integer>> ownedByNode = new HashMap<>();
+  private @Nullable ClusterView indexed;
+
+  TaskDealer(Catalogue state, long smallTaskRows) {
+    this.state = state;
+    this.smallTaskRows = smallTaskRows;
+  }
+
+  /** Chooses the node's next tasks among these passes', and notes them on their boards. */
+  List<PassTask> deal(NodeId node, List<TaskBoard> boards, long nowMillis) {
+    index();
+    List<PassTask> dealt = new ArrayList<>();
+    Optional<Member> member = state.view().findLive(node);
+    if (member.isPresent()) {
+      Predicate<TaskBoard> isSmall = board -> board.inputRows / board.partitions <= smallTaskRows;
+      int places = Math.max(FEWEST_PLACES, member.get().identity().workers());
+      deal(
+          node, boards.stream().filter(isSmall).toList(), PLACES_FOR_SMALL_TASKS, nowMillis, dealt);
+      deal(node, boards.stream().filter(isSmall.negate()).toList(), places, nowMillis, dealt);
+    }
+    return dealt;
+  }
+
+  /**
+   * An attempt that is starved or copying leaves its place to another, so that a node goes on while
+   * its peers lag. A load may hold the memory of twice as many attempts as there are places.
+   */
+  private void deal(
+      NodeId node, List<TaskBoard> boards, int places, long nowMillis, List<PassTask> dealt) {
+    Map<Long, Integer> inMemory = new HashMap<>();
+    Map<Long, Integer> copying = new HashMap<>();
+    int free = places;
+    for (TaskBoard board : boards) {
+      for (TaskBoard.Attempt attempt : board.attemptsOf(node).values()) {
+        Step step = attempt.status.step();
+        (step == Step.COPYING ? copying : inMemory).merge(board.load, 1, Integer::sum);
+        free -= step == Step.PULLING || step == Step.WRITING ? 1 : 0;
+      }
+    }
+    List<TaskBoard> open = new ArrayList<>(boards);
+    while (free > 0 && !open.isEmpty()) {
+      TaskBoard board =
+          open.stream()
+              .min(Comparator.comparing(each -> inMemory.getOrDefault(each.load, 0)))
+              .orElseThrow();
+      Optional<Integer> partition =
+          Math.max(inMemory.getOrDefault(board.load, 0), copying.getOrDefault(board.load, 0))
+                  < 2 * places
+              ? choose(node, board, nowMillis)
+              : Optional.empty();
+      if (partition.isEmpty()) {
+        open.remove(board);
+      } else {
+        PassTask task = new PassTask(board.table, partition.get());
+        board.add(
+            node,
+            new TaskBoard.Attempt(
+                new PassStatus.Attempt(task, Step.PULLING, 0, Set.of()), nowMillis));
+        dealt.add(task);
+        inMemory.merge(board.load, 1, Integer::sum);
+        free--;
+      }
+    }
+  }
+
+  private Optional<Integer> choose(NodeId node, TaskBoard board, long nowMillis) {
+    List<ReplicaSet> open =
+        heldByNode.getOrDefault(node, List.of()).stream()
+            .filter(each -> state.isIrreplaceable(board.table) || each.holders().contains(node))
+            .filter(each -> !board.made.get(each.partition()))
+            .filter(each -> !board.attemptsOf(node).containsKey(each.partition()))
+            .filter(each -> !board.hasJustFailed(node, each.partition(), nowMillis))
+            .toList();
+    Predicate<ReplicaSet> isUntaken =
+        each -> liveAttempts(board, each.partition(), nowMillis).findAny().isEmpty();
+    boolean ownersHaveHadTime = nowMillis - board.seenMillis > silenceMillis();
+    return open.stream()
+        .filter(each -> each.owner().equals(node))
+        .filter(isUntaken)
+        .findFirst()
+        .or(() ->
+            open.stream()
+                .filter(isUntaken)
+                .filter(each -> ownersHaveHadTime || board.hasHeardFrom(each.owner()))
+                .max(Comparator.comparingLong(each -> backlog(each.owner(), board))))
+        .or(() ->
+            open.stream()
+                .filter(isUntaken.negate())
+                .filter(each ->
+                    liveAttempts(board, each.partition(), nowMillis)
+                        .allMatch(attempt -> board.isOverdue(attempt, nowMillis)))
+                .findFirst())
+        .map(ReplicaSet::partition);
+  }
+
+  private long backlog(NodeId owner, TaskBoard board) {
+    return ownedByNode.getOrDefault(owner, List.of()).stream()
+        .filter(partition -> !board.made.get(partition))
+        .count();
+  }
+
+  private Stream<TaskBoard.Attempt> liveAttempts(TaskBoard board, int partition, long nowMillis) {
+    return board.attemptsAt(partition).entrySet().stream()
+        .filter(each -> isHeard(each.getKey(), each.getValue(), nowMillis))
+        .map(Map.Entry::getValue);
+  }
+
+  /** Whether the attempt can be counted on. */
+  boolean isHeard(NodeId node, TaskBoard.Attempt attempt, long nowMillis) {
+    return nowMillis - attempt.heardMillis <= silenceMillis()
+        && state.view().findLive(node).filter(member -> !member.isRelieved()).isPresent();
+  }
+
+  private long silenceMillis() {
+    return MISSED_REPORTS * PassRunner.reportMillis(state.view().live().size());
+  }
+
+  private void index() {
+    if (indexed != state.view()) {
+      indexed = state.view();
+      heldByNode.clear();
+      ownedByNode.clear();
+      for (ReplicaSet replicas : indexed.placement()) {
+        ownedByNode
+            .computeIfAbsent(replicas.owner(), _ -> new ArrayList<>())
+            .add(replicas.partition());
+        replicas
+            .allHolders()
+            .forEach(
+                node -> heldByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(replicas));
+      }
+    }
+  }
+}

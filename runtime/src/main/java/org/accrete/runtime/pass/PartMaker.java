@@ -1,0 +1,261 @@
+package org.accrete.runtime.pass;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.runtime.output.ExternalSort;
+import org.accrete.runtime.output.RunPublisher;
+import org.accrete.runtime.output.SpillableSymbols;
+import org.accrete.runtime.port.PassOrder;
+import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.PassStatus.Step;
+import org.accrete.runtime.port.PassTask;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a {@link PassTask}: it pulls the partition's rows, sorts them and publishes the
+ * part. The part depends only on the set of rows, so attempts may run side by side, and any that
+ * ends will do. Its steps run one at a time, and its other methods are safe for any thread.
+ */
+final class PartMaker {
+  /** The share of an attempt's time that goes on pulling. */
+  private static final double PULLING_SHARE = 0.8;
+
+  private record Arrival(NodeId from, RangeMessage message, long nanos) {}
+
+  private final PassContext context;
+  private final Chores chores;
+  private final PassTask task;
+  private final LongSupplier requestIds;
+  private final Runnable onNews;
+
+  /** Bounded by the requests that it has sent. */
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger wakes = new AtomicInteger();
+  private final SpillableSymbols symbols;
+  private final RunContext runs;
+  private final ExternalSort sort;
+  private final long[][] vector;
+
+  private volatile PassOrder pass;
+  private volatile PassStatus.Attempt status;
+  private volatile PassStatus.@Nullable Made made;
+  private volatile PassStatus.@Nullable Failed failed;
+  private volatile boolean cancelled;
+  private volatile boolean ticked;
+  private volatile boolean released;
+  private @Nullable RangePull pull;
+  private @Nullable RowCursor sorted;
+  private @Nullable RunPublisher publisher;
+  private long pulledRows;
+
+  /** {@code onNews} is run when it ends, and when it begins to copy. */
+  PartMaker(
+      PassContext context,
+      Chores chores,
+      PassOrder pass,
+      PassTask task,
+      LongSupplier requestIds,
+      Runnable onNews) {
+    this.context = context;
+    this.chores = chores;
+    this.pass = pass;
+    this.task = task;
+    this.requestIds = requestIds;
+    this.onNews = onNews;
+    symbols = new SpillableSymbols(context.memory(), context.heap(), context.workers());
+    runs =
+        new RunContext(
+            context.memory().ofAnalyst(pass.analyst()), symbols.dictionary(), context.runLimits());
+    sort = new ExternalSort(pass.schema(), runs);
+    vector = new long[pass.schema().width()][0];
+    status = new PassStatus.Attempt(task, Step.PULLING, 0, Set.of());
+  }
+
+  PassStatus.Attempt status() {
+    return status;
+  }
+
+  Optional<PassStatus.Made> made() {
+    return Optional.ofNullable(made);
+  }
+
+  Optional<PassStatus.Failed> failed() {
+    return Optional.ofNullable(failed);
+  }
+
+  /** Lets it see its timeouts, and the inputs' latest holders. */
+  void tick(PassOrder latest) {
+    pass = latest;
+    ticked = true;
+    wake();
+  }
+
+  void receive(NodeId from, RangeMessage message) {
+    if (!released) {
+      arrivals.add(new Arrival(from, message, context.scheduler().nanos()));
+      wake();
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+    wake();
+  }
+
+  private void wake() {
+    if (!released && wakes.getAndIncrement() == 0) {
+      chores.make(this::step);
+    }
+  }
+
+  private int step() {
+    int seen = wakes.get();
+    int rows = 0;
+    if (cancelled) {
+      release();
+    } else {
+      rows = context.attempt(pass, this::work, failure -> fail(context.describe(failure)));
+    }
+    if (!released && (sorted != null || !arrivals.isEmpty() || !wakes.compareAndSet(seen, 0))) {
+      chores.make(this::step);
+    }
+    return rows;
+  }
+
+  private int work() {
+    if (sorted != null) {
+      arrivals.clear();
+      return write(sorted);
+    }
+    if (pull == null) {
+      int requestRows = context.limits().stepRows();
+      pull = new RangePull(pass, task, context.self(), requestRows, requestIds, context::send);
+    }
+    pull.follow(pass);
+    Arrival arrival = arrivals.poll();
+    int rows = 0;
+    if (arrival != null && arrival.message instanceof RangeMessage.Refused refused) {
+      fail(refused.reason());
+      return 0;
+    } else if (arrival != null && arrival.message instanceof RangeMessage.Rows answer) {
+      rows = absorb(answer, pull);
+      pull.answered(arrival.from, answer, arrival.nanos);
+    }
+    if (pull.isComplete()) {
+      beginWriting();
+    } else {
+      // An answer that waits here was not late, however long this node took to get to it.
+      Arrival next = arrivals.peek();
+      long nowNanos = context.scheduler().nanos();
+      pull.advance(nowNanos, next == null ? nowNanos : next.nanos);
+      notePulling(pull);
+    }
+    return rows;
+  }
+
+  private int absorb(RangeMessage.Rows answer, RangePull from) {
+    ByteBuffer columns = ColumnCodec.reader(answer.columns());
+    int rows = 0;
+    for (RangeMessage.Piece piece : answer.pieces()) {
+      int end = columns.position() + piece.bytes();
+      if (from.take(piece) && piece.rows() > 0) {
+        for (int column = 0; column < vector.length; column++) {
+          vector[column] =
+              vector[column].length < piece.rows() ? new long[piece.rows()] : vector[column];
+          ColumnCodec.read(
+              columns,
+              pass.schema().types().get(column),
+              vector[column],
+              piece.rows(),
+              symbols.dictionary());
+        }
+        sort.add(vector, piece.rows(), RowMerge.SET);
+        rows += piece.rows();
+      }
+      columns.position(end);
+    }
+    pulledRows += rows;
+    return rows;
+  }
+
+  private void notePulling(RangePull from) {
+    Step step = from.isStarved() ? Step.STARVED : Step.PULLING;
+    boolean changed = step != status.step();
+    if (ticked || changed) {
+      ticked = false;
+      status = new PassStatus.Attempt(task, step, PULLING_SHARE * from.done(), from.lateSources());
+    }
+  }
+
+  private void beginWriting() {
+    pull = null;
+    publisher =
+        new RunPublisher(
+            context.storage(), pass.schema(), runs, task.table(), task.partition(), List.of());
+    sorted = sort.sorted(RowMerge.SET);
+  }
+
+  private int write(RowCursor rows) {
+    RunPublisher out = requireNonNull(publisher);
+    int count = out.write(rows, context.limits().stepRows());
+    double left = (double) rows.remaining() / Math.max(1, pulledRows);
+    status = new PassStatus.Attempt(task, Step.WRITING, 1 - (1 - PULLING_SHARE) * left, Set.of());
+    if (count == 0) {
+      CompletableFuture<?> durable = out.finish();
+      double share = Math.max(1.0 / pass.partitions(), pulledRows / (pass.inputRows() + 1.0));
+      // Twice its share of the table's sample is nearly always all that the table takes from it.
+      PassStatus.Made written =
+          new PassStatus.Made(
+              task,
+              out.parts(),
+              out.statistics().withSampleOf((long) (2 * share * pass.sampleBytes())));
+      release();
+      status = new PassStatus.Attempt(task, Step.COPYING, 1, Set.of());
+      var _ =
+          durable.whenComplete((_, failure) -> {
+            if (failure == null) {
+              made = written;
+            } else {
+              failed = new PassStatus.Failed(task, context.describe(failure));
+            }
+            onNews.run();
+          });
+      onNews.run();
+    }
+    return count;
+  }
+
+  private void fail(String reason) {
+    release();
+    failed = new PassStatus.Failed(task, reason);
+    onNews.run();
+  }
+
+  private void release() {
+    released = true;
+    arrivals.clear();
+    pull = null;
+    sorted = null;
+    if (publisher != null) {
+      publisher.close();
+      publisher = null;
+    }
+    sort.close();
+    symbols.close();
+  }
+}
