@@ -6,6 +6,7 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.Json;
@@ -48,6 +49,14 @@ final class ClusterConnection {
   /** Calls with different turns begin at different nodes. */
   <T> T call(ApiRequest request, Class<T> type, int turn) {
     return decode(request, type, call(request, turn));
+  }
+
+  /** The same for a costly request, which a second node may run once it is overdue. */
+  <T> T call(ApiRequest request, Class<T> type, int turn, BooleanSupplier isOverdue) {
+    return decode(
+        request,
+        type,
+        run(new HedgedCall(transport, knownNodes, request, turn).orElsewhereIf(isOverdue)));
   }
 
   private static <T> T decode(ApiRequest request, Class<T> type, byte[] body) {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,7 @@ final class HedgedCall {
 
   private volatile boolean stalled;
   private boolean needsQuorum;
+  private BooleanSupplier isOverdue = () -> false;
   private volatile long noQuorumNanos;
   private volatile @Nullable ClusterError noQuorum;
   private OptionalLong firstRefusedNanos = OptionalLong.empty();
@@ -114,6 +116,12 @@ final class HedgedCall {
   /** Makes the call give up soon after a node says that there is no quorum. */
   HedgedCall unlessNoQuorum() {
     needsQuorum = true;
+    return this;
+  }
+
+  /** Has a costly request sent to a second node once this holds, although the first is alive. */
+  HedgedCall orElsewhereIf(BooleanSupplier overdue) {
+    isOverdue = overdue;
     return this;
   }
 
@@ -215,7 +223,7 @@ final class HedgedCall {
 
   /** Time is up for the attempts under way, if there are any. */
   private void hedge() {
-    if (request.costly() && startProbes()) {
+    if (request.costly() && !(attempts.size() == 1 && isOverdue.getAsBoolean()) && startProbes()) {
       hedgeAfter(PROBE_TIMEOUT.plus(knownNodes.slack()));
       return;
     }

@@ -220,6 +220,7 @@ public final class Loader {
 
   private Jobs jobsOf(String load, Share share) {
     int atOnce = ParallelJobs.remoteTasks(share.workers(), share.tasks().size());
+    TaskPace pace = new TaskPace(share.tasks().size(), System::nanoTime);
     // A task goes where the last one has just ended, so that no node waits for a slower one.
     Queue<Integer> freeTurns =
         new ConcurrentLinkedQueue<>(IntStream.range(0, atOnce).boxed().toList());
@@ -230,7 +231,11 @@ public final class Loader {
           int turn = freeTurns.remove();
           try {
             ApiRequest request = ApiRequest.post(load + "/tasks", share.tasks().get(job));
-            store(new Task(share.nodes(), request.asCostly()), turn);
+            Task task = new Task(share.nodes(), request.asCostly());
+            count(
+                task,
+                pace.time(overdue ->
+                    task.nodes().call(task.request(), LoadApi.Receipt.class, turn, overdue)));
           } finally {
             freeTurns.add(turn);
           }
@@ -349,7 +354,10 @@ public final class Loader {
   }
 
   private void store(Task task, int turn) {
-    LoadApi.Receipt receipt = task.nodes().call(task.request(), LoadApi.Receipt.class, turn);
+    count(task, task.nodes().call(task.request(), LoadApi.Receipt.class, turn));
+  }
+
+  private void count(Task task, LoadApi.Receipt receipt) {
     blocks.addAndGet(receipt.blocks());
     rows.addAndGet(receipt.rows());
     if (receipt.split() != null) {

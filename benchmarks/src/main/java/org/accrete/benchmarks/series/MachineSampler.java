@@ -31,7 +31,7 @@ public final class MachineSampler implements AutoCloseable {
   /** Threads by the beginnings of their names. The others are upkeep. */
   private static final Map<Counter, List<String>> THREADS =
       Map.of(
-          Counter.COMPUTING, List.of("worker", "compute", "reader", "http", "speed-test"),
+          Counter.COMPUTING, List.of("worker", "pass", "compute", "reader", "http", "speed-test"),
           Counter.SENDING, List.of("network", "urgent", "lookups", "accept"),
           Counter.ON_DISK, List.of("disk", "storage"));
 

@@ -21,7 +21,7 @@ import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.OpenAnswerTable;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
@@ -201,7 +201,7 @@ public final class CatalogueGc {
                     pinned -> pin.isUnconditional() || relations.contains(state.sourceOf(pinned))))
         .forEach(tables::add);
     state.all(Rewrite.class).forEach(rewrite -> tables.addAll(rewrite.tables()));
-    for (Pass pass : state.all(Pass.class)) {
+    for (PassEntry pass : state.all(PassEntry.class)) {
       tables.add(pass.table());
       tables.addAll(pass.inputs());
     }

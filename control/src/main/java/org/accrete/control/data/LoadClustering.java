@@ -22,7 +22,7 @@ import org.accrete.control.pass.PassManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.plan.Table;
@@ -30,8 +30,8 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Statistics;
 
 /**
- * The last step of a load: a {@link Pass} gives each relation's blocks its layout, and the pass's
- * table takes their place.
+ * The last step of a load: a {@link PassEntry} gives each relation's blocks its layout, and the
+ * pass's table takes their place.
  *
  * <p>If the client can repeat the blocks, they are only staged: each stays on the node that made
  * it. One whose node is lost or lags is made again elsewhere, under the same name and checksum.
@@ -128,7 +128,7 @@ record LoadClustering(
     }
   }
 
-  private Optional<Pass> passFor(
+  private Optional<PassEntry> passFor(
       LoadEntry load,
       long blocks,
       Optional<DatasetEntry.StoredRelation> stored,
@@ -162,13 +162,13 @@ record LoadClustering(
             PlanningContext.withoutData(partitions, state.view().live().size())
                 .with(Map.of(), thresholds));
     return Optional.of(
-        new Pass(
+        new PassEntry(
             workingState.issueTables(1),
             load.id(),
             load.caller().analyst(),
             inputs,
             excluded,
-            new Pass.Shape(layout.types(), layout.route(), layout.key(), partitions),
+            new PassEntry.Shape(layout.types(), layout.route(), layout.key(), partitions),
             Math.min(
                 Statistics.SAMPLE_BYTES,
                 Statistics.STAGE_SAMPLE_BYTES / request.relations().size()),
@@ -176,9 +176,9 @@ record LoadClustering(
             Optional.empty()));
   }
 
-  private Stream<Pass> passesOf(LoadEntry load) {
+  private Stream<PassEntry> passesOf(LoadEntry load) {
     return load.passes().stream()
-        .flatMap(table -> workingState.state().find(Pass.class, table).stream());
+        .flatMap(table -> workingState.state().find(PassEntry.class, table).stream());
   }
 
   /** Frees the nodes' memory while a block is missing, and no client waits for the load. */
@@ -186,7 +186,7 @@ record LoadClustering(
     passesOf(load).forEach(pass -> passes.holdBack(pass, hasLostItsClient && lacksInput(pass)));
   }
 
-  private boolean lacksInput(Pass pass) {
+  private boolean lacksInput(PassEntry pass) {
     return !passes.staged().wanted(pass.inputs().getFirst()).lost().isEmpty()
         || !Collections.disjoint(pass.inputs(), replicaTracker.unavailable());
   }
@@ -196,7 +196,7 @@ record LoadClustering(
   }
 
   boolean isRunning(LoadEntry load) {
-    return failure(load).isEmpty() && passesOf(load).anyMatch(Pass::isRunning);
+    return failure(load).isEmpty() && passesOf(load).anyMatch(PassEntry::isRunning);
   }
 
   boolean awaitsLastCopy(LoadEntry load) {
@@ -244,7 +244,8 @@ record LoadClustering(
   LeaderReply status(LoadEntry load) {
     Map<String, List<Integer>> lost = new TreeMap<>();
     Map<String, List<Integer>> slow = new TreeMap<>();
-    for (Pass pass : passesOf(load).filter(each -> each.isRunning() && load.isStaged()).toList()) {
+    for (PassEntry pass :
+        passesOf(load).filter(each -> each.isRunning() && load.isStaged()).toList()) {
       long blocks = pass.inputs().getFirst();
       lost.put(load.relationOf(blocks), List.copyOf(passes.staged().wanted(blocks).lost()));
       slow.put(load.relationOf(blocks), List.copyOf(passes.staged().wanted(blocks).slow()));
@@ -281,7 +282,7 @@ record LoadClustering(
   /** For each relation, its clustered table if that is finished, and otherwise its blocks. */
   List<Long> finalTables(LoadEntry load) {
     Map<Long, Long> clustered = new HashMap<>();
-    if (passesOf(load).allMatch(Pass::made)) {
+    if (passesOf(load).allMatch(PassEntry::made)) {
       passesOf(load).forEach(pass -> clustered.put(pass.inputs().getFirst(), pass.table()));
     }
     return load.tables().stream().map(table -> clustered.getOrDefault(table, table)).toList();

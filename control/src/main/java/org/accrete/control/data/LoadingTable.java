@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
@@ -21,6 +23,15 @@ import org.accrete.core.table.Statistics;
 /** One table of an open load. It is rebuilt from its blocks for a new leader, or new partitions. */
 final class LoadingTable {
   private static final double MOST_SHARES = 1.5;
+
+  /**
+   * Among many nodes, the quickest stage far more than their share. The emptiest partitions are
+   * then those of the slowest nodes, which should be sent nothing.
+   */
+  private static final double MOST_STAGED_SHARES_AMONG_MANY = 4;
+
+  /** Sorting the sample takes far longer than the rest of a block's record. */
+  private static final int MOST_UNSORTED_ROWS = 256;
 
   private final long table;
   private final long[] rowsByPartition;
@@ -30,6 +41,8 @@ final class LoadingTable {
   private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
   private long highestTicket = Long.MAX_VALUE;
+  private final List<Statistics.Sampled> unsorted = new ArrayList<>();
+  private List<Statistics.Sampled> sample = List.of();
 
   LoadingTable(long table, int partitions, List<LoadedBlock> committed) {
     this.table = table;
@@ -60,7 +73,18 @@ final class LoadingTable {
   }
 
   Statistics statistics() {
-    return statistics;
+    sortSample();
+    return statistics.withSample(sample);
+  }
+
+  private void sortSample() {
+    int offered = sample.size() + unsorted.size();
+    sample =
+        Statistics.EMPTY.withSample(sample).plus(Statistics.EMPTY.withSample(unsorted)).sample();
+    unsorted.clear();
+    if (sample.size() < offered) {
+      highestTicket = sample.getLast().ticket();
+    }
   }
 
   /** Returns the block less the sampled rows and the sketches that told nothing new. */
@@ -68,11 +92,12 @@ final class LoadingTable {
     Part part = block.part();
     parts.put(part.ordinal(), part);
     assign(part.ordinal(), part.partition(), part.rows());
-    int offered = statistics.sample().size() + block.statistics().sample().size();
+
     List<byte[]> before = statistics.sketches();
-    statistics = statistics.plus(block.statistics());
-    if (statistics.sample().size() < offered) {
-      highestTicket = statistics.sample().getLast().ticket();
+    statistics = statistics.plus(block.statistics().withSample(List.of()));
+    unsorted.addAll(block.statistics().upTo(highestTicket).sample());
+    if (unsorted.size() > MOST_UNSORTED_ROWS) {
+      sortSample();
     }
     Statistics own = block.statistics().upTo(highestTicket);
     boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches().toArray());
@@ -86,7 +111,8 @@ final class LoadingTable {
       LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view, LoadEntry load) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      int chosen = choose(block.rows(), gateway, view.placement());
+      int chosen =
+          choose(block.rows(), gateway, view.placement(), mostShares(view, load.isStaged()));
       partition = chosen + blocksByPartition[chosen] * blocksByPartition.length;
       assign(block.block(), partition, block.rows());
     }
@@ -108,7 +134,11 @@ final class LoadingTable {
             .map(ReplicaSet::partition)
             .toList();
     long held = own.stream().mapToLong(partition -> rowsByPartition[partition]).sum();
-    return held <= MOST_SHARES * LongStream.of(rowsByPartition).sum() * own.size() / partitions()
+    return held
+            <= mostShares(view, true)
+                * LongStream.of(rowsByPartition).sum()
+                * own.size()
+                / partitions()
         ? own
         : List.of();
   }
@@ -117,15 +147,21 @@ final class LoadingTable {
    * A block stays on the node that has it in hand, which saves sending it, unless that node has far
    * more than its share. Then it goes to the emptiest partition.
    */
-  private int choose(long rows, NodeId gateway, List<ReplicaSet> placement) {
+  private int choose(long rows, NodeId gateway, List<ReplicaSet> placement, double mostShares) {
     Comparator<Integer> emptiest = Comparator.comparingLong(each -> rowsByPartition[each]);
-    double most = MOST_SHARES * (LongStream.of(rowsByPartition).sum() + rows) / placement.size();
+    double most = mostShares * (LongStream.of(rowsByPartition).sum() + rows) / placement.size();
     return placement.stream()
         .filter(replicaSet -> replicaSet.owner().equals(gateway))
         .map(ReplicaSet::partition)
         .min(emptiest)
         .filter(own -> rowsByPartition[own] < most)
         .orElseGet(() -> IntStream.range(0, placement.size()).boxed().min(emptiest).orElseThrow());
+  }
+
+  private static double mostShares(ClusterView view, boolean staged) {
+    return staged && !ClusterSize.isSmall(view.live().size())
+        ? MOST_STAGED_SHARES_AMONG_MANY
+        : MOST_SHARES;
   }
 
   /** The partition is numbered as in a {@link Part}. */

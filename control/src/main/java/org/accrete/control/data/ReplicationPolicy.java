@@ -18,7 +18,7 @@ import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.OpenAnswerTable;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.Rewrite;
@@ -181,7 +181,7 @@ public final class ReplicationPolicy {
     List<NodeId> nodes = state.view().liveIds();
     double rawBytes =
         load.passes().stream()
-            .flatMap(pass -> state.get(Pass.class, pass).inputs().stream())
+            .flatMap(pass -> state.get(PassEntry.class, pass).inputs().stream())
             .map(state::table)
             .mapToDouble(
                 each -> (double) each.statistics().rows() * each.types().size() * Long.BYTES)

@@ -8,7 +8,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.HeldBlocks;
 import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -19,7 +19,7 @@ final class InputHolders {
   private InputHolders() {}
 
   /** Each input with its live holders. Their order is the same for as long as the pass runs. */
-  static List<PassOrder.Input> of(Pass pass, Catalogue state) {
+  static List<PassOrder.Input> of(PassEntry pass, Catalogue state) {
     ClusterView view = state.view();
     List<PassOrder.Input> inputs = new ArrayList<>();
     for (long table : pass.inputs()) {
@@ -42,7 +42,7 @@ final class InputHolders {
     return isSegment ? replicas.allHolders() : replicas.holders();
   }
 
-  static boolean hasStagedBlocks(Pass pass, Catalogue state) {
+  static boolean hasStagedBlocks(PassEntry pass, Catalogue state) {
     return state.get(LoadEntry.class, pass.load()).isStaged();
   }
 

@@ -18,7 +18,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.MadePart;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -38,6 +38,7 @@ import org.accrete.runtime.port.PassTask;
 public final class PassManager {
   private static final long REVIEW_MILLIS = 100;
   private static final int MOST_FAILURES_OF_A_TASK = 3;
+  private static final int FEWEST_COMPLAINTS = 3;
 
   /** A node that was only paused is back by then, with its copies. */
   private static final long REPAIR_AFTER_MILLIS = 5_000;
@@ -72,7 +73,7 @@ public final class PassManager {
   }
 
   /** Deletes the pass, and with it its table unless a data set has taken that. */
-  public void end(Pass pass) {
+  public void end(PassEntry pass) {
     state.all(MadePart.class, pass.table()).forEach(workingState::remove);
     staged.forget(pass.inputs().getFirst());
     workingState.remove(pass);
@@ -81,12 +82,12 @@ public final class PassManager {
   }
 
   /** While a pass is held back, no node holds memory for it. */
-  public void holdBack(Pass pass, boolean held) {
+  public void holdBack(PassEntry pass, boolean held) {
     var _ = held ? heldBack.add(pass.table()) : heldBack.remove(pass.table());
   }
 
   /** How much of the pass is done, from 0 to 1. */
-  public double done(Pass pass) {
+  public double done(PassEntry pass) {
     return pass.isRunning() ? board(pass).done() : 1;
   }
 
@@ -105,7 +106,9 @@ public final class PassManager {
     Map<Long, List<PassStatus.Attempt>> wanted = new HashMap<>();
     List<PassTask> cancelled = new ArrayList<>();
     for (PassStatus.Attempt attempt : status.running()) {
-      if (isWanted(attempt.task()) && !heldBack.contains(attempt.task().table())) {
+      if (isWanted(attempt.task())
+          && !heldBack.contains(attempt.task().table())
+          && !dealer.takesAway(node, board(find(attempt.task()).orElseThrow()), attempt, now)) {
         wanted.computeIfAbsent(attempt.task().table(), _ -> new ArrayList<>()).add(attempt);
       } else {
         cancelled.add(attempt.task());
@@ -121,8 +124,8 @@ public final class PassManager {
     return find(task).filter(pass -> !board(pass).made.get(task.partition())).isPresent();
   }
 
-  private Optional<Pass> find(PassTask task) {
-    return state.find(Pass.class, task.table()).filter(Pass::isRunning);
+  private Optional<PassEntry> find(PassTask task) {
+    return state.find(PassEntry.class, task.table()).filter(PassEntry::isRunning);
   }
 
   private void record(NodeId node, PassStatus.Made made) {
@@ -140,7 +143,7 @@ public final class PassManager {
   private void record(NodeId node, PassStatus.Failed failed) {
     PassTask task = failed.task();
     if (isWanted(task)) {
-      Pass pass = find(task).orElseThrow();
+      PassEntry pass = find(task).orElseThrow();
       workingState.logAfterCommit(
           "a part of load %d could not be made: %s".formatted(pass.load(), failed.reason()));
       int failures = board(pass).failed(node, task.partition(), workingState.millis());
@@ -150,11 +153,11 @@ public final class PassManager {
     }
   }
 
-  private List<Pass> running() {
-    return state.all(Pass.class).stream().filter(Pass::isRunning).toList();
+  private List<PassEntry> running() {
+    return state.all(PassEntry.class).stream().filter(PassEntry::isRunning).toList();
   }
 
-  private TaskBoard board(Pass pass) {
+  private TaskBoard board(PassEntry pass) {
     return boards.computeIfAbsent(
         pass.table(),
         table -> {
@@ -172,17 +175,18 @@ public final class PassManager {
 
   public void step() {
     long now = workingState.millis();
-    if (state.count(Pass.class) == 0) {
+    if (state.count(PassEntry.class) == 0) {
       roomAtMillis = now;
       return;
     }
-    for (Pass pass : running()) {
+    for (PassEntry pass : running()) {
       if (board(pass).made.cardinality() == pass.shape().partitions()) {
         describe(pass);
       }
     }
     if (now >= reviewAtMillis) {
       reviewAtMillis = now + REVIEW_MILLIS;
+      running().forEach(pass -> board(pass).reviewPace());
       forgetLostParts();
       listMadeParts(now);
       failIfDisksAreFull(now);
@@ -193,13 +197,13 @@ public final class PassManager {
   }
 
   /** The table's sample waits for room in the log. */
-  private void describe(Pass pass) {
+  private void describe(PassEntry pass) {
     List<MadePart> made = state.all(MadePart.class, pass.table());
     long sampleBytes = made.stream().mapToLong(part -> part.statistics().heapBytes()).sum();
     if (workingState.tryReserveLog(Math.min(sampleBytes, pass.sampleBytes()))) {
       Statistics statistics =
           made.stream().map(MadePart::statistics).reduce(Statistics.EMPTY, Statistics::plus);
-      Pass.Shape shape = pass.shape();
+      PassEntry.Shape shape = pass.shape();
       workingState.putTable(
           new Table(pass.table(), shape.types(), shape.route(), shape.key(), statistics)
               .withSampleOf(pass.sampleBytes()),
@@ -210,7 +214,7 @@ public final class PassManager {
     }
   }
 
-  private List<Part> partsOf(Pass pass) {
+  private List<Part> partsOf(PassEntry pass) {
     return state.all(MadePart.class, pass.table()).stream()
         .sorted(Comparator.comparingInt(MadePart::partition))
         .flatMap(made -> made.parts().stream())
@@ -219,7 +223,7 @@ public final class PassManager {
 
   private void forgetLostParts() {
     Set<Long> incomplete = replicaTracker.unavailable();
-    for (Pass pass : state.all(Pass.class)) {
+    for (PassEntry pass : state.all(PassEntry.class)) {
       Set<Part> lost = incomplete.contains(pass.table()) ? replicaTracker.lostParts() : Set.of();
       List<MadePart> gone =
           lost.isEmpty()
@@ -265,14 +269,17 @@ public final class PassManager {
             .findFirst()
             .filter(_ -> state.members().stream().allMatch(Member::live));
     roomAtMillis = refusal.isEmpty() ? now : roomAtMillis;
-    for (Pass pass : running()) {
+    for (PassEntry pass : running()) {
       if (now - Math.max(roomAtMillis, board(pass).seenMillis) >= REFUSAL_GRACE_MILLIS) {
         workingState.put(pass.failed(refusal.orElseThrow()));
       }
     }
   }
 
-  /** The sources that at least half of the nodes that pull call late. */
+  /**
+   * The sources that at least half of the nodes that pull call late. One or two makers are not
+   * believed: they may be slow themselves, and few tasks would gain.
+   */
   private Set<NodeId> lagging(TaskBoard board, long now) {
     Map<NodeId, Integer> complaints = new HashMap<>();
     int pulling = 0;
@@ -289,7 +296,7 @@ public final class PassManager {
           .distinct()
           .forEach(source -> complaints.merge(source, 1, Integer::sum));
     }
-    int enough = Math.ceilDiv(pulling, 2);
+    int enough = Math.max(Math.ceilDiv(pulling, 2), FEWEST_COMPLAINTS);
     return complaints.entrySet().stream()
         .filter(each -> each.getValue() >= enough)
         .map(Map.Entry::getKey)

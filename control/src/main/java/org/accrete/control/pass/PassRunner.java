@@ -10,7 +10,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.HeldBlocks;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -33,7 +33,7 @@ public final class PassRunner {
   private final Executor agent;
   private final Scheduler clock;
   private final PassEngine engine;
-  private List<Pass> running = List.of();
+  private List<PassEntry> running = List.of();
   private List<HeldBlocks> held = List.of();
   private @Nullable ClusterView view;
   private long reportNanos;
@@ -64,7 +64,8 @@ public final class PassRunner {
   }
 
   public void follow(Catalogue state) {
-    List<Pass> passes = state.all(Pass.class).stream().filter(Pass::isRunning).toList();
+    List<PassEntry> passes =
+        state.all(PassEntry.class).stream().filter(PassEntry::isRunning).toList();
     List<HeldBlocks> blocks = passes.isEmpty() ? List.of() : state.all(HeldBlocks.class);
     boolean changed = !passes.equals(running);
     if (changed || !blocks.equals(held) || (!passes.isEmpty() && state.view() != view)) {
@@ -77,8 +78,8 @@ public final class PassRunner {
     }
   }
 
-  private static PassOrder order(Pass pass, Catalogue state) {
-    Pass.Shape shape = pass.shape();
+  private static PassOrder order(PassEntry pass, Catalogue state) {
+    PassEntry.Shape shape = pass.shape();
     return new PassOrder(
         pass.table(),
         pass.load(),

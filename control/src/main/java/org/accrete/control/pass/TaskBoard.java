@@ -1,12 +1,15 @@
 package org.accrete.control.pass;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
@@ -19,6 +22,11 @@ final class TaskBoard {
   /** An attempt that is younger is never run twice. */
   private static final long LEAST_OVERDUE_MILLIS = 1_000;
 
+  /** An attempt is slow if it would take so many times as long as the usual one. */
+  private static final double SLOW_FACTOR = 2.5;
+
+  private static final int MAKINGS_REMEMBERED = 64;
+
   /** A node does not try a task again at once. */
   private static final long RETRY_MILLIS = 2_000;
 
@@ -28,6 +36,15 @@ final class TaskBoard {
     PassStatus.Attempt status;
     long stepBeganMillis;
     long heardMillis;
+
+    /** For how long it will have pulled and written, at its pace so far. */
+    double makingMillis() {
+      return (heardMillis - beganMillis) / Math.max(status.done(), 0.01);
+    }
+
+    boolean isMaking() {
+      return status.step() == Step.PULLING || status.step() == Step.WRITING;
+    }
 
     Attempt(PassStatus.Attempt status, long nowMillis) {
       this.status = status;
@@ -46,9 +63,15 @@ final class TaskBoard {
   final long seenMillis;
   final BitSet made = new BitSet();
 
+  /** The tasks that have been taken from a slow node. */
+  final BitSet moved = new BitSet();
+
   private final Map<Integer, Map<NodeId, Attempt>> attempts = new HashMap<>();
   private final Map<NodeId, Map<Integer, Attempt>> byNode = new TreeMap<>();
   private final Map<Integer, List<Failure>> failures = new HashMap<>();
+  private final Deque<Long> makingMillis = new ArrayDeque<>();
+  private double usualMakingMillis = Double.POSITIVE_INFINITY;
+  private final Map<NodeId, Long> heardAtMillis = new HashMap<>();
   private long finished;
   private long finishedMillis;
 
@@ -62,7 +85,12 @@ final class TaskBoard {
 
   /** Whether the node has asked for this pass's tasks yet. */
   boolean hasHeardFrom(NodeId node) {
-    return byNode.containsKey(node);
+    return heardAtMillis.containsKey(node);
+  }
+
+  /** When it last asked, or else when this leader first saw the pass. */
+  long heardMillis(NodeId node) {
+    return heardAtMillis.getOrDefault(node, seenMillis);
   }
 
   Map<Integer, Attempt> attemptsOf(NodeId node) {
@@ -85,11 +113,16 @@ final class TaskBoard {
         .keySet()
         .forEach(partition -> attempts.getOrDefault(partition, new TreeMap<>()).remove(node));
     byNode.put(node, new TreeMap<>());
+    heardAtMillis.put(node, nowMillis);
     for (PassStatus.Attempt status : running) {
       Attempt attempt =
           before.getOrDefault(status.task().partition(), new Attempt(status, nowMillis));
       if (status.step() == Step.COPYING && attempt.status.step() != Step.COPYING) {
         attempt.stepBeganMillis = nowMillis;
+        makingMillis.add(nowMillis - attempt.beganMillis);
+        if (makingMillis.size() > MAKINGS_REMEMBERED) {
+          makingMillis.remove();
+        }
       }
       attempt.status = status;
       attempt.heardMillis = nowMillis;
@@ -126,23 +159,38 @@ final class TaskBoard {
         .anyMatch(each -> each.node.equals(node) && nowMillis - each.atMillis < RETRY_MILLIS);
   }
 
+  /** Takes the median over the last attempts and those under way, so it is known early. */
+  void reviewPace() {
+    double[] millis =
+        DoubleStream.concat(
+                makingMillis.stream().mapToDouble(each -> each),
+                byNode.values().stream()
+                    .flatMap(own -> own.values().stream())
+                    .filter(each ->
+                        each.isMaking()
+                            && each.heardMillis - each.beganMillis >= LEAST_OVERDUE_MILLIS)
+                    .mapToDouble(Attempt::makingMillis))
+            .sorted()
+            .toArray();
+    usualMakingMillis = millis.length == 0 ? Double.POSITIVE_INFINITY : millis[millis.length / 2];
+  }
+
+  /** Whether the attempt has run for long enough to show that it is far slower than most. */
+  boolean isSlow(Attempt attempt) {
+    return attempt.isMaking()
+        && attempt.heardMillis - attempt.beganMillis
+            > Math.max(2 * LEAST_OVERDUE_MILLIS, usualMakingMillis / 4)
+        && attempt.makingMillis() > SLOW_FACTOR * usualMakingMillis;
+  }
+
   /**
    * Whether a fresh attempt would probably end first. One that waits for its sources or for the
    * other holders is given longer, since a second would mostly wait for the same.
    */
   boolean isOverdue(Attempt attempt, long nowMillis) {
     long ageMillis = nowMillis - attempt.stepBeganMillis;
-    if (finished == 0 || ageMillis < LEAST_OVERDUE_MILLIS) {
-      return false;
-    }
-    double usualMillis = (double) finishedMillis / finished;
-    double done = attempt.status.done();
-    return switch (attempt.status.step()) {
-      case STARVED, COPYING -> ageMillis > 2 * (LEAST_OVERDUE_MILLIS + usualMillis);
-      case PULLING, WRITING ->
-          ageMillis > 2 * (LEAST_OVERDUE_MILLIS + usualMillis)
-              || (ageMillis > usualMillis / 2 && ageMillis * (1 - done) > usualMillis * done);
-    };
+    return (isSlow(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
+        || (finished > 0 && ageMillis > 2 * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));
   }
 
   /** How much of the pass is done, from 0 to 1. */

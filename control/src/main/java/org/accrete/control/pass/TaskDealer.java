@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Gives tasks to whoever has room for them. Any holder of a partition may make it, which costs no
  * more bytes. A node takes the partitions that it owns, then those that their owners have not
  * reached, and last those whose attempts are overdue.
+ *
+ * <p>A node that proves slow is left only what no other holder can make, since it must still serve
+ * its inputs and take its copies. Its partitions go first, so that those copies reach it early.
  */
 final class TaskDealer {
   /** Small tasks have places of their own, so a small load never waits for a large one. */
@@ -34,15 +37,58 @@ final class TaskDealer {
   /** A node that has missed so many reports is not counted on. */
   private static final int MISSED_REPORTS = 4;
 
+  /** A machine's speed says little about its speed half a minute later. */
+  private static final long SLOW_MILLIS = 30_000;
+
+  /** A slow attempt that is further on than this is left to run. */
+  private static final double MOST_DONE_WHEN_MOVED = 0.4;
+
   private final Catalogue state;
   private final long smallTaskRows;
   private final Map<NodeId, List<ReplicaSet>> heldByNode = new HashMap<>();
   private final Map<NodeId, List<Integer>> ownedByNode = new HashMap<>();
+  private final Map<NodeId, Long> slowAtMillis = new HashMap<>();
   private @Nullable ClusterView indexed;
 
   TaskDealer(Catalogue state, long smallTaskRows) {
     this.state = state;
     this.smallTaskRows = smallTaskRows;
+  }
+
+  /**
+   * Says whether the node should give up an attempt, for another holder to make. A task is moved
+   * only once, since it may be the task that is large.
+   */
+  boolean takesAway(NodeId node, TaskBoard board, PassStatus.Attempt status, long nowMillis) {
+    int partition = status.task().partition();
+    TaskBoard.Attempt attempt = board.attemptsOf(node).get(partition);
+    if (attempt == null || !board.isSlow(attempt) || board.moved.get(partition)) {
+      return false;
+    }
+    slowAtMillis.put(node, nowMillis);
+    board.moved.set(
+        partition,
+        status.done() <= MOST_DONE_WHEN_MOVED
+            && hasBetterMaker(state.view().placement().get(partition), board, nowMillis));
+    return board.moved.get(partition);
+  }
+
+  private boolean isSlow(NodeId node, long nowMillis) {
+    Long slowAt = slowAtMillis.get(node);
+    return slowAt != null && nowMillis - slowAt < SLOW_MILLIS;
+  }
+
+  private boolean hasBetterMaker(ReplicaSet replicas, TaskBoard board, long nowMillis) {
+    return makers(replicas, board).stream()
+        .anyMatch(node ->
+            !isSlow(node, nowMillis)
+                && state.view().isWell(node)
+                && nowMillis - board.heardMillis(node) <= silenceMillis()
+                && !board.hasJustFailed(node, replicas.partition(), nowMillis));
+  }
+
+  private List<NodeId> makers(ReplicaSet replicas, TaskBoard board) {
+    return state.isIrreplaceable(board.table) ? replicas.allHolders() : replicas.holders();
   }
 
   /** Chooses the node's next tasks among these passes', and notes them on their boards. */
@@ -105,18 +151,22 @@ final class TaskDealer {
   private Optional<Integer> choose(NodeId node, TaskBoard board, long nowMillis) {
     List<ReplicaSet> open =
         heldByNode.getOrDefault(node, List.of()).stream()
-            .filter(each -> state.isIrreplaceable(board.table) || each.holders().contains(node))
+            .filter(each -> makers(each, board).contains(node))
             .filter(each -> !board.made.get(each.partition()))
             .filter(each -> !board.attemptsOf(node).containsKey(each.partition()))
             .filter(each -> !board.hasJustFailed(node, each.partition(), nowMillis))
+            .filter(each -> !isSlow(node, nowMillis) || !hasBetterMaker(each, board, nowMillis))
             .toList();
     Predicate<ReplicaSet> isUntaken =
         each -> liveAttempts(board, each.partition(), nowMillis).findAny().isEmpty();
     boolean ownersHaveHadTime = nowMillis - board.seenMillis > silenceMillis();
     return open.stream()
-        .filter(each -> each.owner().equals(node))
+        .filter(each -> each.owner().equals(node) || isSlow(each.owner(), nowMillis))
         .filter(isUntaken)
-        .findFirst()
+        .min(
+            Comparator.comparing((ReplicaSet each) -> !isSlow(each.owner(), nowMillis))
+                .thenComparing(each ->
+                    each.allHolders().stream().noneMatch(holder -> isSlow(holder, nowMillis))))
         .or(() ->
             open.stream()
                 .filter(isUntaken)

@@ -16,7 +16,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
@@ -77,7 +77,7 @@ final class LostTableHandler {
     state.all(DatasetEntry.class).forEach(dataset -> dataset.tables().forEach(lost::remove));
     state.all(RefreshEntry.class).forEach(refresh -> refresh.tables().forEach(lost::remove));
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
-    for (Pass pass : state.all(Pass.class)) {
+    for (PassEntry pass : state.all(PassEntry.class)) {
       lost.remove(pass.table());
       pass.inputs().forEach(lost::remove);
     }

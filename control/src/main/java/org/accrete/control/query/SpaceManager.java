@@ -16,7 +16,7 @@ import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -368,7 +368,7 @@ final class SpaceManager {
   }
 
   private long clusteringBytes() {
-    return state.all(Pass.class).stream()
+    return state.all(PassEntry.class).stream()
         .mapToLong(pass -> state.bytesOnDisks(pass.inputs()))
         .sum();
   }

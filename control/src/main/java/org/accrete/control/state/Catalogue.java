@@ -244,7 +244,7 @@ public final class Catalogue {
                 || (load.phase() == LoadEntry.Phase.CLOSING && load.isStaged()))
         .forEach(load -> open.addAll(load.tables()));
 
-    all(Pass.class).forEach(pass -> open.add(pass.table()));
+    all(PassEntry.class).forEach(pass -> open.add(pass.table()));
     all(Rewrite.class).stream()
         .map(Rewrite::id)
         .filter(table -> !hasTable(table))

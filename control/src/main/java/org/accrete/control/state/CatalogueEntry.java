@@ -25,7 +25,7 @@ public sealed interface CatalogueEntry
         UncopiedStage,
         LoadEntry,
         LoadedBlock,
-        Pass,
+        PassEntry,
         MadePart,
         HeldBlocks,
         TableDescription,

@@ -96,7 +96,7 @@ public final class Charges {
         case LoadEntry e when e.phase() == LoadEntry.Phase.COMMITTED ->
             own(Account.REQUESTS, e.caller().analyst());
         case LoadEntry e -> holdTables(own(Account.OPEN_LOADS, e.caller().analyst()), e.tables());
-        case Pass e -> holdTables(own(Account.OPEN_LOADS, e.analyst()), List.of(e.table()));
+        case PassEntry e -> holdTables(own(Account.OPEN_LOADS, e.analyst()), List.of(e.table()));
         // A load's number is that of its first table.
         case TableParts _,
             TableDescription _,

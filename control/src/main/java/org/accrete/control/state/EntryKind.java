@@ -32,7 +32,7 @@ public enum EntryKind {
   @Tag(8)
   BLOCK(LoadedBlock.class, false),
   @Tag(82)
-  PASS(Pass.class, true),
+  PASS(PassEntry.class, true),
   @Tag(83)
   MADE_PART(MadePart.class, false),
   @Tag(84)

@@ -11,7 +11,7 @@ import org.accrete.core.wire.Tag;
 /**
  * A load. The blocks of its relation i become table {@code id + i}.
  *
- * @param passes the tables of the {@link Pass}es that cluster its relations
+ * @param passes the tables of the passes that cluster its relations
  * @param groupings how the rows of each relation's blocks are ordered
  * @param resources what it had cost when it was committed, and then in the end
  * @param copying whether it is committed, and its last copies are still being counted

@@ -5,7 +5,7 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Tag;
 
-/** One partition of a {@link Pass}'s table is durable, in these files. */
+/** One partition of a {@link PassEntry}'s table is durable, in these files. */
 @Tag(83)
 public record MadePart(
     @Tag(1) long table,

@@ -53,7 +53,7 @@ import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
@@ -466,13 +466,13 @@ final class LeaderFixture implements Consensus {
   }
 
   private void makePasses() {
-    state().all(Pass.class).stream()
+    state().all(PassEntry.class).stream()
         .filter(pass -> clusters && pass.isRunning())
         .forEach(this::make);
   }
 
   /** The pass makes one part, with the statistics of its inputs. */
-  void make(Pass pass) {
+  void make(PassEntry pass) {
     Statistics rows =
         pass.inputs().stream()
             .map(input -> state().table(input).statistics())

@@ -28,7 +28,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
@@ -266,7 +266,7 @@ class LoadingTest {
     cluster.putBlock(load, 0, 100);
     cluster.clusters = false;
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
-    cluster.lacking.add(cluster.state().all(Pass.class).getFirst().table());
+    cluster.lacking.add(cluster.state().all(PassEntry.class).getFirst().table());
     cluster.clusters = true;
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());

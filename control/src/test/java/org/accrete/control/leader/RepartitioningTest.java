@@ -25,7 +25,7 @@ import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
@@ -118,7 +118,7 @@ class RepartitioningTest extends QueryScenario {
       var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
       cluster.pass(1_000);
     }
-    cluster.make(cluster.state().get(Pass.class, passesOf(load).getFirst()));
+    cluster.make(cluster.state().get(PassEntry.class, passesOf(load).getFirst()));
     cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
   }
 

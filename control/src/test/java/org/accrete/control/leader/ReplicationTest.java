@@ -21,7 +21,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
-import org.accrete.control.state.Pass;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
@@ -62,7 +62,8 @@ class ReplicationTest extends QueryScenario {
     cluster.clusters = false;
     cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
     cluster.pass(1_000);
-    assertTrue(cluster.state().isIrreplaceable(cluster.state().all(Pass.class).getFirst().table()));
+    assertTrue(
+        cluster.state().isIrreplaceable(cluster.state().all(PassEntry.class).getFirst().table()));
     cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(storedTables(), irreplaceableTables());

@@ -9,7 +9,11 @@ import org.accrete.core.query.Cancellation;
  * sort keys evenly. It borrows a batch's arrays to work in.
  */
 final class BinnedPages {
-  private static final int MOST_BIN_BITS = 10;
+  private static final int USUAL_BIN_BITS = 10;
+
+  /** As few as half of the bins may be used, and one that outgrows a page is binned again. */
+  private static final int MOST_PAGES_IN_USUAL_BINS = 448;
+
   private static final int PAGES_TOUCHED = 16;
 
   final ColumnPages pages;
@@ -28,7 +32,8 @@ final class BinnedPages {
     this.pages = pages;
     this.order = order;
     this.room = room;
-    binBits = Math.clamp(KeyColumns.bitsFor(pages.pageRows) - 4L, 2, MOST_BIN_BITS);
+    int mostBits = USUAL_BIN_BITS + (pages.pages() > MOST_PAGES_IN_USUAL_BINS ? 1 : 0);
+    binBits = Math.clamp(KeyColumns.bitsFor(pages.pageRows) - 4L, 2, mostBits);
     starts = new char[pages.pages()][bins() + 1];
     sizes = new long[bins()];
     ValueRange range = new ValueRange();

@@ -114,6 +114,10 @@ public record Statistics(
     return BYTES_PER_SAMPLED_ROW + (long) Long.BYTES * sample.getFirst().values().length;
   }
 
+  public Statistics withSample(List<Sampled> other) {
+    return new Statistics(rows, digest, sketches, other, bounds, groups);
+  }
+
   /** With only as many sampled rows as take so many bytes, but at least one. */
   public Statistics withSampleOf(long bytes) {
     long most = sample.isEmpty() ? 0 : Math.max(1, bytes / bytesPerSampledRow());

@@ -17,7 +17,7 @@ final class ThreadTimes {
   private static final Map<Activity, List<String>> PREFIXES =
       Map.of(
           Activity.COMPUTING,
-          List.of("worker-", "compute-", "reader-", "http-", "planner-", "small-queries"),
+          List.of("worker-", "pass-", "compute-", "reader-", "http-", "planner-", "small-queries"),
           Activity.SENDING,
           List.of("network", "urgent", "lookups", "accept"),
           Activity.DISK,

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Checksums;
@@ -180,10 +179,6 @@ public final class PartUpload {
       return request.targets().get().stream().filter(this::isReachable).toList();
     }
     List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
-    // A cold replica that has written the file keeps it, and does not fetch it back.
-    if (request.file().isPresent() && view.keepsCold(part) && !replicas.contains(io.self())) {
-      return Stream.concat(replicas.stream(), Stream.of(io.self())).toList();
-    }
     return view.isStaged(part) ? replicas.stream().limit(1).toList() : replicas;
   }
 

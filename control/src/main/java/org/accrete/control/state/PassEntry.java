@@ -18,7 +18,7 @@ import org.accrete.core.wire.Tag;
  * @param failure why it has been given up, if it has
  */
 @Tag(82)
-public record Pass(
+public record PassEntry(
     @Tag(1) long table,
     @Tag(2) long load,
     @Tag(3) String analyst,
@@ -41,12 +41,13 @@ public record Pass(
     return !made && failure.isEmpty();
   }
 
-  public Pass withMade(boolean whole) {
-    return new Pass(table, load, analyst, inputs, excluded, shape, sampleBytes, whole, failure);
+  public PassEntry withMade(boolean whole) {
+    return new PassEntry(
+        table, load, analyst, inputs, excluded, shape, sampleBytes, whole, failure);
   }
 
-  public Pass failed(String reason) {
-    return new Pass(
+  public PassEntry failed(String reason) {
+    return new PassEntry(
         table, load, analyst, inputs, excluded, shape, sampleBytes, made, Optional.of(reason));
   }
 

@@ -1,0 +1,45 @@
+package org.accrete.client;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+
+/**
+ * Times a load's tasks, so that the last ones can be run twice. A task is overdue once no other
+ * waits for its turn, and it has taken twice as long as the mean. Safe for any thread.
+ */
+final class TaskPace {
+  private final LongSupplier clock;
+  private int unstarted;
+  private long finished;
+  private long finishedNanos;
+
+  TaskPace(int tasks, LongSupplier clock) {
+    this.clock = clock;
+    unstarted = tasks;
+  }
+
+  /** Runs a task, which is told how to ask whether it is overdue. */
+  <T> T time(Function<BooleanSupplier, T> task) {
+    long beganNanos = begin();
+    T result = task.apply(() -> isOverdue(beganNanos));
+    end(beganNanos);
+    return result;
+  }
+
+  private synchronized long begin() {
+    unstarted--;
+    return clock.getAsLong();
+  }
+
+  private synchronized void end(long beganNanos) {
+    finished++;
+    finishedNanos += clock.getAsLong() - beganNanos;
+  }
+
+  private synchronized boolean isOverdue(long beganNanos) {
+    return unstarted <= 0
+        && finished > 0
+        && clock.getAsLong() - beganNanos > 2 * finishedNanos / finished;
+  }
+}
