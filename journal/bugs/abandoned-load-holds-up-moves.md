@@ -6,14 +6,10 @@
 
 **Cause.** Such a block has one copy, and only the client can make it again. Its owner counted it as a copy that had yet to be made. The sorting stage also waited for it, so it took no checkpoint, and handovers wait for one.
 
-**Fix.** A lost part of a staged table no longer counts as under-replicated, as [a lost answer](lost-answer-holds-up-a-drain.md) does not. If a load lacks a block and its client has been silent for a minute, the leader ends the sorting and keeps the load.
-The client's next `close` or `commit` begins the sorting again. In the tester's case the partitions now move a minute after the client's end, and the drain returns. On four real nodes, a client that was paused for that minute then finished its load, and a query over it had the right digest.
+**First fix.** If a load lacked a block and its client had been silent for a minute, the leader ended the sorting and kept the load. That left out loads whose blocks cannot be made again, and a client that came back had its rows sorted from the start.
 
-**Weighed and not built.** Giving such a load up after a minute would break the promise to keep an idle one for 15. Handing over without checkpoints would cost a client that is still there all of its sorting.
+**Fix.** A load is [clustered by tasks](../decisions/loads-as-tasks.md), which take no checkpoints and belong to no owner, so a handover never waits for one. The first fix is gone. A task that lacks a block waits for it, and the parts that are made stay made.
 
-**What remains.** A load whose client cannot repeat its blocks keeps two copies of each. If both are gone and so is the client, as after a `recover` from a log that ends during that load, its stage still waits until the load expires.
-Such a load with no query is taken to need none, so ending the query could commit it without the rows that a replacement keeps. That needs a stored mark, and was not built.
+**Weighed and not built.** Giving such a load up after a minute would break the promise to keep an idle one for 15.
 
-**Cost.** A client that is silent for a minute while a block is lost has its rows sorted from the start.
-
-**Test.** `LoadingTest.aLoadThatHasLostABlockAndItsClientRunsNoStageUntilTheClientReturns` and `StagedPartsTest.oneThatIsLostLeavesNothingToRepair`, which both failed without the fix. `LoadingTest.norDoesOneWhoseBlocksCannotBeMadeAgain` is expected to fail.
+**Test.** `LoadingTest`, in `aLoadThatHasLostABlockAndItsClientRunsNoTaskUntilTheClientReturns` and `norDoesOneWhoseBlocksCannotBeMadeAgain`. The second was an expected failure before.

@@ -54,16 +54,13 @@ class LongLoadTest {
             .decl total(ids: number) .output total
             total(s) :- s = sum y : { edge(_, y, _) }.
             """);
-    AtomicLong checkpointFrames = new AtomicLong();
-    AtomicLong factBytes = new AtomicLong();
+    AtomicLong rowBytes = new AtomicLong();
     AtomicLong faultAtBytes = new AtomicLong(Long.MAX_VALUE);
     NodeId victim = cluster.random().pick(cluster.workers());
     cluster
         .network()
         .watch(frame -> {
-          checkpointFrames.addAndGet(frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
-          if (frame.traffic() == Traffic.FACTS
-              && factBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
+          if (frame.traffic() == Traffic.RANGES && rowBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
             faultAtBytes.set(Long.MAX_VALUE);
             fault.ifPresent(type ->
                 cluster.timeline().after(0, () -> cluster.inject(type, victim, 20 * SECOND)));
@@ -73,17 +70,16 @@ class LongLoadTest {
     long undisturbed = cluster.submitClustered(job, "from");
     long undisturbedNanos = cluster.timeline().now() - startNanos;
     assertTrue(undisturbedNanos > 60 * SECOND, "the load is too short to tell");
-    assertTrue(checkpointFrames.get() > 0, "the load took no checkpoints");
-    long bytesOfALoad = factBytes.get();
+    long bytesOfALoad = rowBytes.get();
+ assertTrue(bytesOfALoad > 0, "the load pulled no rows");
     cluster.finish(undisturbed);
     cluster.settle();
 
-    checkpointFrames.set(0);
-    faultAtBytes.set(factBytes.get() + bytesOfALoad * percentDone / 100);
+    faultAtBytes.set(rowBytes.get() + bytesOfALoad * percentDone / 100);
     startNanos = cluster.timeline().now();
     long disturbed = cluster.submitClustered(job, "from");
     long nanos = cluster.timeline().now() - startNanos;
-    assertTrue(checkpointFrames.get() > 0);
+    
     cluster.finish(disturbed);
     return nanos;
   }

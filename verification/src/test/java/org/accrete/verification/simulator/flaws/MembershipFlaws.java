@@ -26,7 +26,7 @@ final class MembershipFlaws {
           new Flaw(
               "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
               drill("FAULT_IN_A_CLUSTERED_LOAD"),
-              edit("ReplicaTracker", "!unavailable().contains(table)", "true")),
+              edit("StagedBlocks", "if (givenUp.containsAll(nodes)) {", "if (false) {")),
           new Flaw(
               "OWNERS_CHANGE_WITHIN_AN_EPOCH",
               drill("DRAIN_UNDONE"),
