@@ -177,6 +177,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a page of rows that could not be read was not reported as damage](bugs/unreadable-page-of-a-result.md) | fixed |
 | [an abandoned copy of a task could free a backup's pin](bugs/abandoned-task-frees-a-pin.md) | fixed |
 | [each new leader of a recovered cluster adopted a record again](bugs/record-adopted-again.md) | fixed |
+| [a late step of Ratis lost a committed entry](bugs/late-steps-of-ratis.md) | fixed |
 | [a recovered cluster took an outage for a lost decision](bugs/recover-forgets-what-it-found.md) | fixed |
 | [a cluster that started slowly was taken for one that had shrunk](bugs/slow-start-repartitions.md) | fixed |
 | [a repeated request for a token outlived a revocation](bugs/repeated-request-for-a-token.md) | fixed |

@@ -31,7 +31,6 @@ final class ConfigurationGuard {
   private final Object storingChunk = new Object();
 
   private boolean closed;
-  private volatile boolean overlapping;
 
   ConfigurationGuard(
       RatisServer server,
@@ -44,30 +43,19 @@ final class ConfigurationGuard {
     this.reader = reader;
   }
 
-  /** A heartbeat does not wait for entries that are being written. */
-  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
-    return request.getEntriesCount() == 0
-        ? division.getRaftServer().appendEntries(request)
-        : write(request);
-  }
-
-  private synchronized AppendEntriesReplyProto write(AppendEntriesRequestProto request)
-      throws IOException {
+  /** Takes a request that has entries. */
+  synchronized AppendEntriesReplyProto write(AppendEntriesRequestProto request) throws IOException {
     long first = request.getEntries(0).getIndex();
-    overlapping = first <= server.lastEntry().getIndex();
-    try {
-      AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
-      if (overlapping
-          && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
-          && hasForgottenAChangeSince(first)) {
-        IOException stale = new IOException("it must be opened again, to learn of a replacement");
-        reader.notifyLogFailed(stale, null);
-        throw stale;
-      }
-      return reply;
-    } finally {
-      overlapping = false;
+    boolean overlapping = first <= server.lastEntry().getIndex();
+    AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
+    if (overlapping
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+        && hasForgottenAChangeSince(first)) {
+      IOException stale = new IOException("it must be opened again, to learn of a replacement");
+      reader.notifyLogFailed(stale, null);
+      throw stale;
     }
+    return reply;
   }
 
   /** Refuses once the server is closed, since the folder may then be the next server's. */
@@ -113,7 +101,7 @@ final class ConfigurationGuard {
 
   /** Throws unless this node may count votes by the configuration that Ratis has. */
   void requireCurrent() throws IOException {
-    if (overlapping || reader.failure().isPresent()) {
+    if (reader.failure().isPresent()) {
       throw new IOException("not sure who the coordinators are");
     }
   }

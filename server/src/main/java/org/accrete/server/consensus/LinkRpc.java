@@ -50,19 +50,29 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   private final Map<NodeId, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final CoordinatorPeers peers;
   private final VoteCollector voteCollector;
+  private final ElectionGuard electionGuard;
   private final RatisServer server;
 
-  LinkRpc(CoordinatorPeers peers, RestartGuard restartGuard, RatisServer server) {
+  LinkRpc(
+      CoordinatorPeers peers,
+      RestartGuard restartGuard,
+      ElectionGuard electionGuard,
+      RatisServer server) {
     this.peers = peers;
     this.server = server;
+    this.electionGuard = electionGuard;
     voteCollector = new VoteCollector(peers, restartGuard, server::isUnused);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     server.beforeCanvassing(request);
-    return voteCollector.requestVote(
-        addressee(request.getServerRequest()), server.configuration(), request);
+    NodeId voter = addressee(request.getServerRequest());
+    RequestVoteReplyProto reply = voteCollector.requestVote(voter, server.configuration(), request);
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      electionGuard.noteVote(voter, request.getCandidateTerm());
+    }
+    return reply;
   }
 
   @Override

@@ -51,6 +51,7 @@ final class RatisServer implements AutoCloseable {
   private final RatisClient client;
   private final RaftServer.Division division;
   private final ConfigurationGuard configurationGuard;
+  private final AppendGuard appendGuard;
   private volatile boolean started;
   private long checkedAtNanos = System.nanoTime();
 
@@ -65,7 +66,10 @@ final class RatisServer implements AutoCloseable {
     this.peers = peers;
     restartGuard = new RestartGuard(peers.self());
     voter = new Voter(this, peers.self());
-    reader = new RatisStateMachine(folder, expected.snapshotIndex(), applied, restartGuard);
+    ElectionGuard electionGuard = new ElectionGuard(peers.self(), this);
+    reader =
+        new RatisStateMachine(
+            folder, expected.snapshotIndex(), applied, restartGuard, electionGuard);
 
     server =
         RaftServer.newBuilder()
@@ -73,7 +77,8 @@ final class RatisServer implements AutoCloseable {
             .setGroup(RaftGroup.valueOf(RatisIds.GROUP))
             .setStateMachine(reader)
             .setProperties(RatisSettings.of(folder.log(), peers.timeout()))
-            .setParameters(LinkRpcType.parameters(new LinkRpc(peers, restartGuard, this)))
+            .setParameters(
+                LinkRpcType.parameters(new LinkRpc(peers, restartGuard, electionGuard, this)))
             .setOption(StartupOption.RECOVER)
             .build();
     client = new RatisClient(server, peers.timeout());
@@ -81,6 +86,7 @@ final class RatisServer implements AutoCloseable {
       server.start();
       division = server.getDivision(RatisIds.GROUP);
       configurationGuard = new ConfigurationGuard(this, division, reader, folder);
+      appendGuard = new AppendGuard(division, voter, configurationGuard);
       if (division.getRaftConf().getLogEntryIndex() < expected.configurationIndex()) {
         throw new IOException("cannot read " + folder.configurationFile());
       }
@@ -226,14 +232,15 @@ final class RatisServer implements AutoCloseable {
    * has been held since the last entry, and then its own timeouts take over.
    */
   boolean standForElection() throws IOException {
-    return server
-        .startLeaderElection(
-            StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(from(leader().map(RatisIds::id).orElse(server.getId())))
-                .setLeaderLastEntry(lastEntry().toProto())
-                .build())
-        .getServerReply()
-        .getSuccess();
+    return !appendGuard.isWriting()
+        && server
+            .startLeaderElection(
+                StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(from(leader().map(RatisIds::id).orElse(server.getId())))
+                    .setLeaderLastEntry(lastEntry().toProto())
+                    .build())
+            .getServerReply()
+            .getSuccess();
   }
 
   /** Steps down into a later term, as on hearing a candidate whose log is too short to vote for. */
@@ -292,6 +299,7 @@ final class RatisServer implements AutoCloseable {
   void beforeCanvassing(RequestVoteRequestProto request) throws IOException {
     silentCandidateNanos.set(0);
     if (!request.getPreVote()) {
+      appendGuard.requireNotWriting();
       configurationGuard.requireCurrent();
       voter.requireMayElect(peers.self(), request.getCandidateTerm());
       LogFiles.sync(folder.segments());
@@ -307,10 +315,7 @@ final class RatisServer implements AutoCloseable {
   byte[] appendEntries(byte[] message, VoterConfiguration senders) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
     requireCurrentTerm(request.getLeaderTerm(), senders);
-    voter.requireMayFollow(request.getLeaderTerm());
-    byte[] reply = configurationGuard.append(passiveUntilNamed(request)).toByteArray();
-    voter.requireMayFollow(request.getLeaderTerm());
-    return reply;
+    return appendGuard.append(passiveUntilNamed(request)).toByteArray();
   }
 
   /**
@@ -368,7 +373,7 @@ final class RatisServer implements AutoCloseable {
     configurationGuard.close();
   }
 
-  /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
+  /** Once proven, its own term is high enough to refuse stale leaders and candidates. */
   private void requireCurrentTerm(long term, VoterConfiguration senders) throws IOException {
     if (!restartGuard.proven() && !restartGuard.mayFollow(term, senders)) {
       throw new IOException("not yet sure that term " + term + " is the latest");

@@ -11,6 +11,8 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -40,6 +42,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final long snapshotIndex;
   private final AppliedState applied;
   private final RestartGuard restartGuard;
+  private final ElectionGuard electionGuard;
   private volatile boolean paused;
   private volatile boolean dismissed;
   private volatile long settledNanos = System.nanoTime();
@@ -48,11 +51,16 @@ final class RatisStateMachine extends BaseStateMachine {
 
   /** Takes the index of the snapshot that the folder is known to hold, or -1. */
   RatisStateMachine(
-      LogFolder folder, long snapshotIndex, AppliedState applied, RestartGuard restartGuard) {
+      LogFolder folder,
+      long snapshotIndex,
+      AppliedState applied,
+      RestartGuard restartGuard,
+      ElectionGuard electionGuard) {
     this.folder = folder;
     this.snapshotIndex = snapshotIndex;
     this.applied = applied;
     this.restartGuard = restartGuard;
+    this.electionGuard = electionGuard;
   }
 
   /** An entry for the node's state machine. */
@@ -97,6 +105,27 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot == null && snapshotIndex >= 0) {
       throw new IOException("cannot read the snapshot in " + folder.snapshots());
     }
+  }
+
+  /** A new leader calls this before it writes or sends anything, and only an exception stops it. */
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    if (leader.equals(self.getPeerId())) {
+      try {
+        electionGuard.beginTerm();
+      } catch (IOException e) {
+        failure = e;
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  /** A leader has chosen the entry's term by now. An exception makes it step down. */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext transaction)
+      throws IOException {
+    electionGuard.requireElected();
+    return transaction;
   }
 
   @Override

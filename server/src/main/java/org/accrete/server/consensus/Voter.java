@@ -45,16 +45,18 @@ final class Voter {
     return Math.max(server.term(), given.term());
   }
 
-  /** Throws if a vote has been given in a later term than this leader's. */
+  /** Throws if this coordinator knows a later term than this leader's. */
   void requireMayFollow(long term) throws IOException {
-    if (term < given.term()) {
-      throw new IOException("this coordinator has voted in a later term than " + term);
+    if (term < term()) {
+      throw new IOException("this coordinator knows a later term than " + term);
     }
   }
 
   /** Throws if a vote that was given here rules out one for this candidate. */
   void requireMayElect(NodeId candidate, long term) throws IOException {
-    requireMayFollow(term);
+    if (term < given.term()) {
+      throw new IOException("this coordinator has voted in a later term than " + term);
+    }
     if (term == given.term() && !candidate.equals(given.candidate())) {
       throw new IOException("this coordinator has already voted in term " + term);
     }

@@ -122,6 +122,9 @@ final class TestCoordinators implements AutoCloseable {
 
   volatile Replacement.Timer timer = Replacement.Timer.REAL;
 
+  /** Whether requests and answers get from the first member to the second. */
+  volatile BiPredicate<Integer, Integer> linked = (_, _) -> true;
+
   /** Whether a request is delivered to the member that it is for. */
   volatile BiPredicate<Integer, ConsensusRequest> passes = (_, _) -> true;
 
@@ -393,7 +396,8 @@ final class TestCoordinators implements AutoCloseable {
     if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
       return;
     }
-    if (frame[0] == 0 && !passes.test(to, envelopeIn(frame).request())) {
+    if (!linked.test(from, to)
+        || (frame[0] == 0 && !passes.test(to, envelopeIn(frame).request()))) {
       return;
     }
     var way = detour;
