@@ -8,6 +8,14 @@
 
 **Fix.** The adoption logs the record's serial in `LostDecisions`, and only later records count from then on, also after a further recovery. It needs no new field, and costs nothing.
 
-**What remains.** A log of format 8, which no release has had, does not say what was adopted. If a relation is still lost, its record is adopted once more after the upgrade. Drop what is lost first.
+**That was not the whole cause.** A log of format 8 does not say what was adopted, so its record was adopted once more after the upgrade. And in any format, a relation that was rewritten *before* the record was found went back to its old files too.
+Adoption asked only whether the data set had a lost table, and then took everything. Now (`FoundRecord`):
 
-**Test.** `DatasetSalvageTest.aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost`, which failed without the fix, and `noEarlierRecordIsAdoptedAfterALaterOne`.
+- A record is adopted only if it replaces a lost table. One that was adopted before replaces none.
+- A record is passed over if the data set has gained rows or tags since the record's own version.
+- A relation that has the record's rows in later tables keeps those tables.
+
+Versions and ids of tables only rise, so none of this needs a stored field, or a conversion of format 8.
+
+**Test.** `DatasetSalvageTest.aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost`, in both formats, and `noEarlierRecordIsAdoptedAfterALaterOne`. In `OutdatedSalvageTest`, `aLogOfFormat8GoesBackToNoRecordWithOlderRows` and
+`aRelationThatWasRewrittenBeforeTheRecordWasFoundKeepsItsFiles`. The later ones failed without the second fix. They test the leader, with nodes that are played.

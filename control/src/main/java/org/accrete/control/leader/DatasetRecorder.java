@@ -85,13 +85,25 @@ final class DatasetRecorder {
     }
     if (write == null && !due.isEmpty() && workingState.millis() >= nextWriteMillis) {
       String dataset = due.removeFirst();
-      workingState.attempts().run(() -> begin(dataset), _ -> retryLater(dataset));
+      if (isSought(dataset)) {
+        due.add(dataset);
+      } else {
+        workingState.attempts().run(() -> begin(dataset), _ -> retryLater(dataset));
+      }
     }
     writer.step();
     if (write != null && write.slices.isDone()) {
       end(write);
       write = null;
     }
+  }
+
+  /** Its record would name the lost tables, and after a further recovery would hide their heirs. */
+  private boolean isSought(String dataset) {
+    return state
+        .find(LostDecisions.class, 0)
+        .filter(gap -> !gap.stillSought(state.versionsOf(dataset)).isEmpty())
+        .isPresent();
   }
 
   @SuppressWarnings("ReferenceEquality")

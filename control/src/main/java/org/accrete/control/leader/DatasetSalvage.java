@@ -2,12 +2,11 @@ package org.accrete.control.leader;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ import org.accrete.control.message.FileReport;
 import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
-import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LostDecisions;
@@ -35,14 +33,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * After a recovery, finds the data sets whose tables were replaced by {@link LostDecisions}. One
  * that has lost files is brought forward, whole and with its tags, to its latest {@link
- * DatasetRecord}. What its owner has dropped since the recovery stays dropped. Archives that it
- * meets go to {@link ArchiveSalvage}.
+ * DatasetRecord}. {@link FoundRecord} keeps what has changed since. Archives that it meets go to
+ * {@link ArchiveSalvage}.
  *
  * <p>The search lasts for as long as there is {@link UnfoundData}, since the log need not even know
  * the nodes that hold a record.
  */
 final class DatasetSalvage {
-  /** For so long at most, clients wait to be shown the data sets that will last. */
+  /**
+   * For so long after the last file was found, a later record is waited for, and clients wait to be
+   * shown the data sets that will last.
+   */
   private static final long PATIENCE_MILLIS = 15_000;
 
   private static final long RETRY_MILLIS = 2_000;
@@ -58,10 +59,13 @@ final class DatasetSalvage {
   private final Set<Part> found = new HashSet<>();
   private final Deque<Part> unread = new ArrayDeque<>();
   private final List<Part> unreadable = new ArrayList<>();
-  private final Map<String, Long> latestSerials = new HashMap<>();
-  private final Map<String, DatasetRecord.Contents> candidates = new TreeMap<>();
+
+  /** By serial, the latest first. One that an earlier build wrote may lack the lost rows. */
+  private final Map<Long, FoundRecord> candidates = new TreeMap<>(Comparator.reverseOrder());
+
   private @Nullable CompletableFuture<byte[]> reading;
   private long foundAtMillis;
+  private boolean isPatient = true;
   private long retryAtMillis;
 
   DatasetSalvage(
@@ -88,14 +92,13 @@ final class DatasetSalvage {
       if (found.add(file)) {
         unread.add(file);
         foundAtMillis = workingState.millis();
+        isPatient = true;
       }
     }
   }
 
   boolean holdsClients() {
-    return state.count(LostDecisions.class) > 0
-        && workingState.millis() - foundAtMillis < PATIENCE_MILLIS
-        && !isDecided();
+    return state.count(LostDecisions.class) > 0 && isPatient && !isDecided();
   }
 
   void step() {
@@ -104,13 +107,14 @@ final class DatasetSalvage {
       return;
     }
     read(gap);
-    candidates.values().removeIf(each -> isOvertaken(each, gap));
-    if (unread.isEmpty()) {
+    candidates.values().removeIf(each -> each.isOvertaken(state, gap));
+    isPatient = workingState.millis() - foundAtMillis < PATIENCE_MILLIS;
+    if (unread.isEmpty() && (!isPatient || hasReadEveryNodesRecords())) {
       Set<Long> lost = unfound.lost();
       candidates.values().stream()
-          .filter(each -> tablesOf(each.dataset()).anyMatch(lost::contains))
+          .filter(each -> each.replacedTables(state).anyMatch(lost::contains))
           .toList()
-          .forEach(each -> adopt(each, gap));
+          .forEach(this::adopt);
     }
     archives.step();
     if (!unfound.search() && isDecided()) {
@@ -119,39 +123,19 @@ final class DatasetSalvage {
     }
   }
 
-  /** Whether the data set has gained anything since the recovery, or kept nothing of the record. */
-  private boolean isOvertaken(DatasetRecord.Contents contents, LostDecisions gap) {
-    return state.versionsOf(contents.dataset()).stream().anyMatch(gap::hasAddedTo)
-        || withoutDropped(contents, gap).stream()
-            .noneMatch(entry -> entry instanceof DatasetEntry own && !own.isTag());
-  }
-
-  private List<CatalogueEntry> withoutDropped(DatasetRecord.Contents contents, LostDecisions gap) {
-    DatasetEntry now = state.find(DatasetEntry.class, contents.dataset()).orElse(null);
-    if (now == null) {
-      return List.of();
-    } else if (now.version() <= gap.lastFormerVersion()) {
-      return contents.entries();
-    }
-    List<CatalogueEntry> kept = new ArrayList<>();
-    for (CatalogueEntry entry : contents.entries()) {
-      if (!(entry instanceof DatasetEntry version)) {
-        kept.add(entry);
-      } else if (version.isTag()) {
-        state.find(DatasetEntry.class, version.name()).ifPresent(_ -> kept.add(version));
-      } else {
-        Optional.of(version.keeping(name -> now.find(name).isPresent(), now.version()))
-            .filter(rest -> !rest.relations().isEmpty())
-            .ifPresent(kept::add);
-      }
-    }
-    return kept;
+  /** A node that was away may hold an outdated record, and may be the first to report. */
+  private boolean hasReadEveryNodesRecords() {
+    return unreadable.isEmpty()
+        && state.members().stream()
+            .allMatch(member -> member.retired() || replicaTracker.knows(member.id()));
   }
 
   private boolean isDecided() {
     return state.view().liveIds().stream().allMatch(replicaTracker::knows)
         && unread.isEmpty()
-        && unfound.among(candidates.keySet().stream().flatMap(this::tablesOf)).isEmpty();
+        && unfound
+            .among(candidates.values().stream().flatMap(each -> each.replacedTables(state)))
+            .isEmpty();
   }
 
   private Stream<Long> tablesOf(String dataset) {
@@ -186,19 +170,19 @@ final class DatasetSalvage {
       return;
     }
     DatasetRecord.Contents contents = DatasetRecord.Contents.decode(bytes);
-    if (contents.serial()
-        >= latestSerials.getOrDefault(
-            contents.dataset(), gap.firstLostSerial(contents.dataset()))) {
-      latestSerials.put(contents.dataset(), contents.serial() + 1);
-      candidates.put(contents.dataset(), contents);
-    }
+    candidates.put(contents.serial(), new FoundRecord(contents, gap));
   }
 
-  private void adopt(DatasetRecord.Contents contents, LostDecisions gap) {
-    List<CatalogueEntry> entries = withoutDropped(contents, gap);
+  private void adopt(FoundRecord candidate) {
+    LostDecisions gap = state.get(LostDecisions.class, 0);
+    if (candidate.isOvertaken(state, gap)) {
+      return; // By a later record, just now.
+    }
+    DatasetRecord.Contents contents = candidate.contents();
+    List<CatalogueEntry> entries = candidate.entries(state, gap);
     String dataset = contents.dataset();
-    candidates.remove(dataset);
-    workingState.put(state.get(LostDecisions.class, 0).withAdopted(contents));
+    candidates.remove(contents.serial());
+    workingState.put(gap.withAdopted(contents));
     // A load that the log left open may be among the tables.
     state.all(LoadEntry.class).stream()
         .filter(load ->

@@ -310,6 +310,11 @@ public record DatasetEntry(
         lastAppend);
   }
 
+  /** Whether it was made, or the rows of a relation changed, after that version. */
+  public boolean hasGainedSince(long earlier) {
+    return created > earlier || relations.stream().anyMatch(each -> each.version() > earlier);
+  }
+
   public boolean isTag() {
     return tagging.isPresent();
   }

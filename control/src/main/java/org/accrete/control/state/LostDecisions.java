@@ -58,12 +58,6 @@ public record LostDecisions(
     return soughtBefore.getOrDefault(dataset, firstLostTable);
   }
 
-  /** Whether this cluster has added anything to the data set or tag. */
-  public boolean hasAddedTo(DatasetEntry dataset) {
-    return dataset.created() > lastFormerVersion
-        || dataset.relations().stream().anyMatch(each -> each.version() > lastFormerVersion);
-  }
-
   /** That record and all earlier ones have then been used up. */
   public LostDecisions withAdopted(DatasetRecord.Contents contents) {
     Map<String, Long> serials = new TreeMap<>(soughtBefore);
@@ -72,7 +66,7 @@ public record LostDecisions(
   }
 
   /** What a further recovery takes over as {@link #soughtBefore}. */
-  Map<String, Long> stillSought(List<DatasetEntry> datasets) {
+  public Map<String, Long> stillSought(List<DatasetEntry> datasets) {
     Map<String, Long> sought = new TreeMap<>();
     for (DatasetEntry each : datasets) {
       if (!unfound(each.relations().stream().flatMap(stored -> stored.allTables().stream()))
@@ -82,7 +76,7 @@ public record LostDecisions(
     }
     // A log of format 8 lists nothing as found, but only what had been found could gain anything.
     datasets.stream()
-        .filter(this::hasAddedTo)
+        .filter(each -> each.hasGainedSince(lastFormerVersion))
         .forEach(each -> sought.remove(DatasetName.parse(each.name()).dataset()));
     return sought;
   }

@@ -18,19 +18,18 @@ import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetRecord;
 import org.accrete.control.state.FirstState;
-import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LostDecisions;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log ends before a table was replaced, and the cluster is recovered from it. */
-class DatasetSalvageTest extends QueryScenario {
-  private static final Part RECORD = new Part(999, 0, LostDecisions.FIRST_RECORD_ORDINAL, 1, 8, 0);
+class DatasetSalvageTest extends SalvageScenario {
+  /** It says neither what has been found nor what has been adopted. */
+  private static final LostDecisions FORMAT_8 = new LostDecisions(999, 2_000, 1_000);
 
   @Test
   void nothingGoesOnFromWhatTheLostDecisionsReplaced() {
@@ -177,8 +176,9 @@ class DatasetSalvageTest extends QueryScenario {
     assertEquals(List.of(heir), cluster.segmentsOf("sky"));
   }
 
-  @Test
-  void aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecordIsAdoptedOnlyOnceAlthoughAnotherRelationStaysLost(boolean isOfFormat8) {
     loadRelation("scratch");
     DatasetEntry sky = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
     cluster.unavailable.addAll(sky.find("scratch").orElseThrow().tables());
@@ -189,7 +189,8 @@ class DatasetSalvageTest extends QueryScenario {
     DatasetEntry adopted = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
     DatasetEntry later =
         adopted.withRewritten(adopted.find("edge").orElseThrow().in(List.of(rewritten)));
-    RepartitioningTest.takeOverAfter(cluster, List.of(later), List.of());
+    RepartitioningTest.takeOverAfter(
+        cluster, isOfFormat8 ? List.of(later, FORMAT_8) : List.of(later), List.of());
     cluster.pass(20_000);
     assertEquals(later.tables(), cluster.segmentsOf("sky"));
   }
@@ -249,29 +250,6 @@ class DatasetSalvageTest extends QueryScenario {
     assertEquals(List.of(heir), cluster.segmentsOf("sky"));
   }
 
-  /** Every node that the log knows is up, and none has the record. Returns the table it names. */
-  private long recoverWithoutHeir() {
-    long heir = cluster.load("other", 1_000);
-    DatasetEntry sky = cluster.state().find(DatasetEntry.class, "sky").orElseThrow();
-    List<CatalogueEntry> later =
-        List.of(sky.withRewritten(sky.find("edge").orElseThrow().in(List.of(heir))));
-    cluster.answerFiles.put(RECORD, new DatasetRecord.Contents("sky", 1_000, 4, later).encode());
-    cluster.unavailable.add(edges);
-    IdCounters used = cluster.state().counters();
-    RepartitioningTest.takeOverAfter(
-        cluster,
-        List.of(
-            new LostDecisions(999, 2_000, 1_000), new IdCounters(2_000, used.nextQuery(), 1_000)),
-        List.of());
-    cluster.pass(20_000);
-    return heir;
-  }
-
-  private void reportRecord() {
-    cluster.unknownRecords = List.of(RECORD);
-    cluster.pass(1_000);
-  }
-
   private void replaceWhileRecordsFail() {
     cluster.refusesAnswerFiles = true;
     replaceEdges();
@@ -285,23 +263,5 @@ class DatasetSalvageTest extends QueryScenario {
                 new LeaderRequest.BeginReplacement(LeaderFixture.ADA, request),
                 LeaderReply.Begun.class)
             .load());
-  }
-
-  private void loadRelation(String name) {
-    cluster.loaded = RelationSchema.ofNumbers(name, "from", "to");
-    commit(cluster.beginLoad("sky", false));
-    cluster.loaded = LeaderFixture.EDGE;
-  }
-
-  private void commit(long load) {
-    cluster.putBlock(load, 0, 10);
-    cluster.ask(
-        new LeaderRequest.CommitLoad(LeaderFixture.ADA, load, 1), LeaderReply.Datasets.class);
-  }
-
-  private void drop(String relation) {
-    cluster.ask(
-        new LeaderRequest.Drop(LeaderFixture.ADA, "drop", "sky", Optional.of(relation)),
-        LeaderReply.Done.class);
   }
 }
