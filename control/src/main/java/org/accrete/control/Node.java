@@ -451,6 +451,7 @@ public final class Node implements Network.Receiver {
         settings.partitions(),
         timings,
         settings.tuning().planner(),
+        settings.tuning().limits().taskValues(),
         scheduler,
         wallClock,
         sender,

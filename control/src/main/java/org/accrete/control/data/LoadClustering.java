@@ -43,6 +43,7 @@ record LoadClustering(
     PassManager passes,
     Removals removals,
     PlannerThresholds thresholds) {
+
   static void check(LoadRequest request) {
     for (String column : request.clusterBy()) {
       if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
@@ -161,6 +162,7 @@ record LoadClustering(
                 .orElse(ClusteringPlanner.DEFAULT_KEY),
             PlanningContext.withoutData(partitions, state.view().live().size())
                 .with(Map.of(), thresholds));
+    int slices = passes.slicesFor(state.rows(inputs) / partitions * layout.types().size());
     return Optional.of(
         new PassEntry(
             workingState.issueTables(1),
@@ -168,7 +170,7 @@ record LoadClustering(
             load.caller().analyst(),
             inputs,
             excluded,
-            new PassEntry.Shape(layout.types(), layout.route(), layout.key(), partitions),
+            new PassEntry.Shape(layout.types(), layout.route(), layout.key(), partitions, slices),
             Math.min(
                 Statistics.SAMPLE_BYTES,
                 Statistics.STAGE_SAMPLE_BYTES / request.relations().size()),

@@ -142,6 +142,7 @@ public final class Compactor {
               context,
               job.table,
               job.partition,
+              0,
               job.runs)) {
         while (out.write(rows, resources.limits.batchRows()) > 0) {
           if (merges.stream().noneMatch(each -> each.id() == job.table)) {

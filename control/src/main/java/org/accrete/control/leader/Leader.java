@@ -102,7 +102,12 @@ public final class Leader {
     replication = new ReplicationPolicy(workingState, replicaTracker);
     catalogueGc = new CatalogueGc(workingState, queries::archive);
     archives = new ArchiveReader(context, workingState);
-    passes = new PassManager(workingState, replicaTracker, context.thresholds().broadcastRows());
+    passes =
+        new PassManager(
+            workingState,
+            replicaTracker,
+            context.thresholds().broadcastRows(),
+            context.taskValues());
     loads =
         new LoadManager(
             workingState, replicaTracker, rebalancer, datasets, passes, context.thresholds());

@@ -25,6 +25,7 @@ import org.accrete.runtime.port.StageProgress;
  *
  * @param build names the code that this node runs
  * @param partitions how many there are to be; 0 to choose
+ * @param taskValues the most that one task of a pass should sort
  * @param controlThread runs a task in a later step of the control agent; safe for any thread
  * @param planningPool for compiling and planning, which must not hold up heartbeats
  * @param progress by stage, what this node's engine knows
@@ -36,6 +37,7 @@ public record LeaderContext(
     int partitions,
     HeartbeatSettings timings,
     PlannerThresholds thresholds,
+    long taskValues,
     Scheduler scheduler,
     InstantSource wallClock,
     ControlSender sender,

@@ -23,6 +23,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.time.WorkPhases;
+import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassTask;
 
 /** The leader's answer to a {@link LeaderRequest}. */
@@ -98,7 +99,7 @@ public sealed interface LeaderReply {
       Optional<Refused> refusal, boolean surplus, boolean mayGoOn, long highestTicket) {}
 
   /** The tasks that a node is to begin, and those that it is to give up. */
-  record PassTasks(List<PassTask> start, List<PassTask> cancel) implements LeaderReply {}
+  record PassTasks(List<DealtTask> start, List<PassTask> cancel) implements LeaderReply {}
 
   record Load(LoadStatus status) implements LeaderReply {}
 

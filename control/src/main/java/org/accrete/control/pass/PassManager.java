@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
@@ -25,20 +26,25 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
 
 /**
  * Takes passes from their start to a whole table.
  *
- * <p>Invariant: a table is described only when every partition has exactly one {@link MadePart}.
- * The first that is reported counts, and is logged by itself, so no fault and no new leader undoes
- * it. It is removed only if every copy of its file is lost, and the partition is then made again.
+ * <p>Invariant: each of a partition's tasks counts exactly once, in order, and a table is described
+ * only when all have. The first attempt that is reported counts, and is logged at once in the
+ * partition's {@link MadePart}, so no fault and no new leader undoes it. That is removed only if
+ * every copy of one of its files is lost, and the partition is then made again.
  */
 public final class PassManager {
   private static final long REVIEW_MILLIS = 100;
   private static final int MOST_FAILURES_OF_A_TASK = 3;
   private static final int FEWEST_COMPLAINTS = 3;
+
+  /** With more, the log entries and the merges would grow too large. */
+  private static final int MOST_SLICES = 128;
 
   /** A node that was only paused is back by then, with its copies. */
   private static final long REPAIR_AFTER_MILLIS = 5_000;
@@ -51,6 +57,7 @@ public final class PassManager {
   private final ReplicaTracker replicaTracker;
   private final TaskDealer dealer;
   private final StagedBlocks staged;
+  private final long taskValues;
   private final Map<Long, TaskBoard> boards = new TreeMap<>();
   private final Set<Long> heldBack = new HashSet<>();
   private long reviewAtMillis;
@@ -58,14 +65,27 @@ public final class PassManager {
   private long listedEpoch;
   private long listedAtMillis;
 
-  /** A task of at most {@code smallTaskRows} rows takes little time and memory. */
-  public PassManager(WorkingState workingState, ReplicaTracker replicaTracker, long smallTaskRows) {
+  /**
+   * A task of at most {@code smallTaskRows} rows takes little time and memory. None should sort
+   * more than {@code taskValues}.
+   */
+  public PassManager(
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      long smallTaskRows,
+      long taskValues) {
+    this.taskValues = taskValues;
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     dealer = new TaskDealer(state, smallTaskRows);
     staged = new StagedBlocks(workingState);
     roomAtMillis = workingState.millis();
+  }
+
+  /** In how many slices a partition of so many values is sorted. */
+  public int slicesFor(long values) {
+    return Math.clamp(Math.ceilDiv(values, taskValues), 1, MOST_SLICES);
   }
 
   public StagedBlocks staged() {
@@ -117,11 +137,24 @@ public final class PassManager {
     List<TaskBoard> running = running().stream().map(this::board).toList();
     running.forEach(board -> board.heard(node, wanted.getOrDefault(board.table, List.of()), now));
     List<TaskBoard> open = running.stream().filter(each -> !heldBack.contains(each.table)).toList();
-    return new LeaderReply.PassTasks(dealer.deal(node, open, now), cancelled);
+    return new LeaderReply.PassTasks(
+        dealer.deal(node, open, now).stream().map(this::withSlices).toList(), cancelled);
+  }
+
+  private DealtTask withSlices(PassTask task) {
+    boolean merges = task.slice() == find(task).orElseThrow().shape().slices();
+    return new DealtTask(task, merges ? partsSoFar(task) : List.of());
+  }
+
+  private List<Part> partsSoFar(PassTask task) {
+    return state
+        .find(MadePart.class, MadePart.keyOf(task.table(), task.partition()))
+        .map(MadePart::parts)
+        .orElse(List.of());
   }
 
   private boolean isWanted(PassTask task) {
-    return find(task).filter(pass -> !board(pass).made.get(task.partition())).isPresent();
+    return find(task).filter(pass -> board(pass).isNext(task)).isPresent();
   }
 
   private Optional<PassEntry> find(PassTask task) {
@@ -131,11 +164,15 @@ public final class PassManager {
   private void record(NodeId node, PassStatus.Made made) {
     PassTask task = made.task();
     if (isWanted(task)) {
+      PassEntry pass = find(task).orElseThrow();
+      TaskBoard board = board(pass);
+      int tasks = task.slice() + 1;
+      List<Part> kept = tasks == pass.shape().tasksEach() ? List.of() : partsSoFar(task);
+      List<Part> parts = Stream.concat(kept.stream(), made.parts().stream()).toList();
       workingState.put(
-          new MadePart(task.table(), task.partition(), made.parts(), made.statistics()));
-      TaskBoard board = board(find(task).orElseThrow());
-      board.made.set(task.partition());
-      workingState.attempts().onUndo(() -> board.made.clear(task.partition()));
+          new MadePart(task.table(), task.partition(), parts, made.statistics(), tasks));
+      board.setTasksDone(task.partition(), tasks);
+      workingState.attempts().onUndo(() -> board.setTasksDone(task.partition(), task.slice()));
       board.finished(node, task.partition(), workingState.millis());
     }
   }
@@ -161,14 +198,10 @@ public final class PassManager {
     return boards.computeIfAbsent(
         pass.table(),
         table -> {
-          TaskBoard board =
-              new TaskBoard(
-                  table,
-                  pass.load(),
-                  state.rows(pass.inputs()),
-                  pass.shape().partitions(),
-                  workingState.millis());
-          state.all(MadePart.class, table).forEach(part -> board.made.set(part.partition()));
+          TaskBoard board = new TaskBoard(pass, state.rows(pass.inputs()), workingState.millis());
+          state
+              .all(MadePart.class, table)
+              .forEach(part -> board.setTasksDone(part.partition(), part.tasks()));
           return board;
         });
   }

@@ -87,6 +87,7 @@ public final class PassRunner {
         new RunSchema(shape.types(), shape.key()),
         shape.route(),
         shape.partitions(),
+        shape.slices(),
         InputHolders.of(pass, state),
         pass.excluded(),
         pass.sampleBytes());

@@ -2,6 +2,7 @@ package org.accrete.control.pass;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
@@ -10,9 +11,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import org.accrete.control.state.PassEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
+import org.accrete.runtime.port.PassTask;
 
 /**
  * What this leader knows of one pass's tasks: which are done, who is at the others, and how long
@@ -61,7 +64,14 @@ final class TaskBoard {
   final long inputRows;
   final int partitions;
   final long seenMillis;
+
+  /** The partitions whose tasks are all done. */
   final BitSet made = new BitSet();
+
+  /** For each partition, how many of its tasks are done. They run one after another. */
+  private final int[] tasksDone;
+
+  private final int tasksEach;
 
   /** The tasks that have been taken from a slow node. */
   final BitSet moved = new BitSet();
@@ -75,12 +85,28 @@ final class TaskBoard {
   private long finished;
   private long finishedMillis;
 
-  TaskBoard(long table, long load, long inputRows, int partitions, long nowMillis) {
-    this.table = table;
-    this.load = load;
+  TaskBoard(PassEntry pass, long inputRows, long nowMillis) {
+    table = pass.table();
+    load = pass.load();
     this.inputRows = inputRows;
-    this.partitions = partitions;
+    partitions = pass.shape().partitions();
+    tasksEach = pass.shape().tasksEach();
+    tasksDone = new int[partitions];
     seenMillis = nowMillis;
+  }
+
+  /** The next task of a partition that is not made yet. */
+  PassTask next(int partition) {
+    return new PassTask(table, partition, tasksDone[partition]);
+  }
+
+  boolean isNext(PassTask task) {
+    return !made.get(task.partition()) && task.equals(next(task.partition()));
+  }
+
+  void setTasksDone(int partition, int tasks) {
+    tasksDone[partition] = tasks;
+    made.set(partition, tasks == tasksEach);
   }
 
   /** Whether the node has asked for this pass's tasks yet. */
@@ -142,6 +168,13 @@ final class TaskBoard {
           finished++;
           finishedMillis += nowMillis - attempt.beganMillis;
         });
+    // The other attempts at it say nothing of the partition's next task.
+    attemptsAt(partition)
+        .keySet()
+        .forEach(each -> byNode.getOrDefault(each, new TreeMap<>()).remove(partition));
+    attempts.remove(partition);
+    failures.remove(partition);
+    moved.clear(partition);
   }
 
   /** Says how often the task has failed now. */
@@ -195,7 +228,7 @@ final class TaskBoard {
 
   /** How much of the pass is done, from 0 to 1. */
   double done() {
-    double sum = made.cardinality();
+    double sum = Arrays.stream(tasksDone).sum();
     for (Map.Entry<Integer, Map<NodeId, Attempt>> task : attempts.entrySet()) {
       if (!made.get(task.getKey())) {
         sum +=
@@ -205,6 +238,6 @@ final class TaskBoard {
                 .orElse(0);
       }
     }
-    return sum / partitions;
+    return sum / partitions / tasksEach;
   }
 }

@@ -136,7 +136,7 @@ final class TaskDealer {
       if (partition.isEmpty()) {
         open.remove(board);
       } else {
-        PassTask task = new PassTask(board.table, partition.get());
+        PassTask task = board.next(partition.get());
         board.add(
             node,
             new TaskBoard.Attempt(

@@ -5,13 +5,17 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Tag;
 
-/** One partition of a {@link PassEntry}'s table is durable, in these files. */
+/**
+ * So many of the tasks of one partition of a {@link PassEntry} are done, and durable in these
+ * files. They are its slices, until the last task leaves the partition's own.
+ */
 @Tag(83)
 public record MadePart(
     @Tag(1) long table,
     @Tag(2) int partition,
     @Tag(3) List<Part> parts,
-    @Tag(4) Statistics statistics)
+    @Tag(4) Statistics statistics,
+    @Tag(5) int tasks)
     implements CatalogueEntry {
   @Override
   public long heapBytes() {
@@ -20,6 +24,10 @@ public record MadePart(
 
   @Override
   public EntryKey key() {
+    return keyOf(table, partition);
+  }
+
+  public static EntryKey keyOf(long table, int partition) {
     return new EntryKey(EntryKind.MADE_PART, table, Integer.toString(partition));
   }
 }

@@ -14,7 +14,7 @@ import org.accrete.core.wire.Tag;
  * @param load the one that it is for
  * @param inputs a load's blocks, and then any segments that lose the {@code excluded} rows
  * @param sampleBytes what the table's sample may take
- * @param made whether every partition has its {@link MadePart}
+ * @param made whether every partition's last task is done
  * @param failure why it has been given up, if it has
  */
 @Tag(82)
@@ -30,12 +30,18 @@ public record PassEntry(
     @Tag(9) Optional<String> failure)
     implements CatalogueEntry {
 
-  /** The table's columns, and how it lies. */
+  /** The table's columns, how it lies, and in how many slices each partition is sorted. */
   public record Shape(
       @Tag(1) List<Type> types,
       @Tag(2) Route route,
       @Tag(3) List<Integer> key,
-      @Tag(4) int partitions) {}
+      @Tag(4) int partitions,
+      @Tag(5) int slices) {
+    /** The tasks that make one partition. Several slices take one more, which merges them. */
+    public int tasksEach() {
+      return slices == 1 ? 1 : slices + 1;
+    }
+  }
 
   public boolean isRunning() {
     return !made && failure.isEmpty();

@@ -63,6 +63,7 @@ public final class UncommittedState {
         4,
         HeartbeatSettings.DEFAULT,
         PlannerThresholds.DEFAULT,
+        Long.MAX_VALUE,
         clock,
         () -> Instant.EPOCH,
         new ControlSender((_, _, _) -> {}),

@@ -233,6 +233,7 @@ final class LeaderFixture implements Consensus {
         partitions,
         HeartbeatSettings.DEFAULT,
         PlannerThresholds.DEFAULT,
+        Long.MAX_VALUE,
         clock,
         () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),
         new ControlSender((to, _, frame) ->
@@ -481,13 +482,13 @@ final class LeaderFixture implements Consensus {
     List<PassStatus.Made> made = new ArrayList<>();
     made.add(
         new PassStatus.Made(
-            new PassTask(pass.table(), 0),
+            new PassTask(pass.table(), 0, 0),
             List.of(new Part(pass.table(), 0, 0, rows.rows(), partBytes, 0)),
             rows));
     while (made.size() < pass.shape().partitions()) {
       made.add(
           new PassStatus.Made(
-              new PassTask(pass.table(), made.size()), List.of(), Statistics.EMPTY));
+              new PassTask(pass.table(), made.size(), 0), List.of(), Statistics.EMPTY));
     }
     var _ =
         deliver(

@@ -119,13 +119,20 @@ class LoadingTest {
     PassStatus idle = new PassStatus(List.of(), List.of(), List.of(), List.of());
     return cluster.reportPasses(Members.id(0), idle).start().stream()
         .filter(task ->
-            cluster.state().view().placement().get(task.partition()).owner().equals(Members.id(0)))
+            cluster
+                .state()
+                .view()
+                .placement()
+                .get(task.task().partition())
+                .owner()
+                .equals(Members.id(0)))
         .count();
   }
 
   /** Every attempt at one partition fails, until the leader gives the pass up. */
   private void failPass(long load) {
-    PassTask task = new PassTask(cluster.state().get(LoadEntry.class, load).passes().getFirst(), 0);
+    PassTask task =
+        new PassTask(cluster.state().get(LoadEntry.class, load).passes().getFirst(), 0, 0);
     var attempt = new PassStatus.Attempt(task, PassStatus.Step.PULLING, 0, Set.of());
     var failed = new PassStatus.Failed(task, "the disk is full");
     for (int node = 0; node < 3; node++) {

@@ -26,6 +26,7 @@ public final class RunPublisher implements AutoCloseable {
   private final RunContext context;
   private final long table;
   private final int partition;
+  private final int firstOrdinal;
   private final List<Part> mergedFrom;
   private final List<Part> parts = new ArrayList<>();
   private final List<CompletableFuture<?>> stored = new ArrayList<>();
@@ -40,12 +41,14 @@ public final class RunPublisher implements AutoCloseable {
       RunContext context,
       long table,
       int partition,
+      int firstOrdinal,
       List<Part> mergedFrom) {
     this.storage = storage;
     this.schema = schema;
     this.context = context;
     this.table = table;
     this.partition = partition;
+    this.firstOrdinal = firstOrdinal;
     this.mergedFrom = mergedFrom;
   }
 
@@ -77,7 +80,7 @@ public final class RunPublisher implements AutoCloseable {
   private void publish(List<Part> recipe) {
     if (open != null) {
       WrittenRun run = open.writer.finish();
-      parts.add(run.part(table, partition, parts.size()));
+      parts.add(run.part(table, partition, firstOrdinal + parts.size()));
       statistics = statistics.plus(run.statistics());
       stored.add(open.draft.publish(parts.getLast(), recipe));
       close();

@@ -13,12 +13,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunMerger;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.table.TableFile;
 import org.accrete.runtime.output.ExternalSort;
 import org.accrete.runtime.output.RunPublisher;
 import org.accrete.runtime.output.SpillableSymbols;
+import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
@@ -26,19 +31,24 @@ import org.accrete.runtime.port.PassTask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt at a {@link PassTask}: it pulls the partition's rows, sorts them and publishes the
- * part. The part depends only on the set of rows, so attempts may run side by side, and any that
- * ends will do. Its steps run one at a time, and its other methods are safe for any thread.
+ * One attempt at a {@link PassTask}: it pulls its rows and sorts them, or merges the slices that
+ * earlier tasks have sorted, and publishes the part. The part depends only on the set of rows, so
+ * attempts may run side by side, and any that ends will do. Its steps run one at a time, and its
+ * other methods are safe for any thread.
  */
 final class PartMaker {
   /** The share of an attempt's time that goes on pulling. */
   private static final double PULLING_SHARE = 0.8;
+
+  /** The ordinals of a slice's files begin at a multiple of this, above those of the whole. */
+  private static final int ORDINALS_EACH = 1024;
 
   private record Arrival(NodeId from, RangeMessage message, long nanos) {}
 
   private final PassContext context;
   private final Chores chores;
   private final PassTask task;
+  private final List<Part> slices;
   private final LongSupplier requestIds;
   private final Runnable onNews;
 
@@ -68,13 +78,14 @@ final class PartMaker {
       PassContext context,
       Chores chores,
       PassOrder pass,
-      PassTask task,
+      DealtTask dealt,
       LongSupplier requestIds,
       Runnable onNews) {
     this.context = context;
     this.chores = chores;
     this.pass = pass;
-    this.task = task;
+    task = dealt.task();
+    slices = dealt.slices();
     this.requestIds = requestIds;
     this.onNews = onNews;
     symbols = new SpillableSymbols(context.memory(), context.heap(), context.workers());
@@ -142,6 +153,10 @@ final class PartMaker {
       arrivals.clear();
       return write(sorted);
     }
+    if (task.slice() == pass.slices()) {
+      beginMerging();
+      return 0;
+    }
     if (pull == null) {
       int requestRows = context.limits().stepRows();
       pull = new RangePull(pass, task, context.self(), requestRows, requestIds, context::send);
@@ -157,7 +172,7 @@ final class PartMaker {
       pull.answered(arrival.from, answer, arrival.nanos);
     }
     if (pull.isComplete()) {
-      beginWriting();
+      beginWriting(sort.sorted(RowMerge.SET));
     } else {
       // An answer that waits here was not late, however long this node took to get to it.
       Arrival next = arrivals.peek();
@@ -202,19 +217,51 @@ final class PartMaker {
     }
   }
 
-  private void beginWriting() {
+  /** Asking for a slice that this node lacks has it fetched. */
+  private void beginMerging() {
+    List<TableFile> files =
+        slices.stream()
+            .flatMap(slice ->
+                context
+                    .storage()
+                    .open(slice)
+                    .map(bytes -> context.open(slice, bytes, symbols.dictionary()))
+                    .stream())
+            .toList();
+    if (files.size() < slices.size()) {
+      status = new PassStatus.Attempt(task, Step.STARVED, 0, Set.of());
+      return;
+    }
+    pulledRows = slices.stream().mapToLong(Part::rows).sum();
+    beginWriting(
+        files.isEmpty() ? sort.sorted(RowMerge.SET) : RunMerger.merge(files, RowMerge.SET, runs));
+  }
+
+  private boolean makesASlice() {
+    return pass.slices() > 1 && task.slice() < pass.slices();
+  }
+
+  private void beginWriting(RowCursor rows) {
     pull = null;
+    int ordinal = makesASlice() ? (task.slice() + 1) * ORDINALS_EACH : 0;
     publisher =
         new RunPublisher(
-            context.storage(), pass.schema(), runs, task.table(), task.partition(), List.of());
-    sorted = sort.sorted(RowMerge.SET);
+            context.storage(),
+            pass.schema(),
+            runs,
+            task.table(),
+            task.partition(),
+            ordinal,
+            slices);
+    sorted = rows;
   }
 
   private int write(RowCursor rows) {
     RunPublisher out = requireNonNull(publisher);
     int count = out.write(rows, context.limits().stepRows());
     double left = (double) rows.remaining() / Math.max(1, pulledRows);
-    status = new PassStatus.Attempt(task, Step.WRITING, 1 - (1 - PULLING_SHARE) * left, Set.of());
+    double writingShare = slices.isEmpty() ? 1 - PULLING_SHARE : 1;
+    status = new PassStatus.Attempt(task, Step.WRITING, 1 - writingShare * left, Set.of());
     if (count == 0) {
       CompletableFuture<?> durable = out.finish();
       double share = Math.max(1.0 / pass.partitions(), pulledRows / (pass.inputRows() + 1.0));
@@ -223,7 +270,9 @@ final class PartMaker {
           new PassStatus.Made(
               task,
               out.parts(),
-              out.statistics().withSampleOf((long) (2 * share * pass.sampleBytes())));
+              makesASlice()
+                  ? Statistics.EMPTY
+                  : out.statistics().withSampleOf((long) (2 * share * pass.sampleBytes())));
       release();
       status = new PassStatus.Attempt(task, Step.COPYING, 1, Set.of());
       var _ =

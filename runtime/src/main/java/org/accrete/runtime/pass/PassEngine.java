@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
+import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
@@ -62,12 +63,13 @@ public final class PassEngine {
   }
 
   /** Begins attempts. A task of a pass that this node has yet to hear of is left out. */
-  public synchronized void start(List<PassTask> tasks) {
-    for (PassTask task : tasks) {
+  public synchronized void start(List<DealtTask> tasks) {
+    for (DealtTask dealt : tasks) {
+      PassTask task = dealt.task();
       PassOrder pass = passes.get(task.table());
       if (pass != null && !makers.containsKey(task)) {
         PartMaker maker =
-            new PartMaker(context, chores, pass, task, requestIds::incrementAndGet, onNews);
+            new PartMaker(context, chores, pass, dealt, requestIds::incrementAndGet, onNews);
         makers.put(task, maker);
         maker.tick(pass);
       }

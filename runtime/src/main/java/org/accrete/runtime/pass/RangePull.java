@@ -254,7 +254,7 @@ final class RangePull {
     for (long rows = 0; count < inputs.length && rows < requestRows && peek(source) >= 0; ) {
       int input = source.inputs.removeFirst();
       inputs[count++] = input;
-      long usualRows = pass.inputs().get(input).part().rows() / pass.partitions();
+      long usualRows = pass.inputs().get(input).part().rows() / pass.partitions() / pass.slices();
       // A range that has outgrown its estimate, as a hub's does, may be of any length.
       rows +=
           positions[input] > 2 * usualRows

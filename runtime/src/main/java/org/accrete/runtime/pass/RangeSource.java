@@ -18,6 +18,7 @@ import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.port.PassOrder;
+import org.accrete.runtime.port.PassTask;
 
 /**
  * This node as a source of one pass: it answers makers from the inputs on its disk. An input is
@@ -33,7 +34,7 @@ final class RangeSource {
     }
   }
 
-  private record Asker(NodeId node, int partition, int firstInput, int position) {}
+  private record Asker(NodeId node, PassTask task, int firstInput, int position) {}
 
   private final PassContext context;
   private final Chores chores;
@@ -68,7 +69,7 @@ final class RangeSource {
   }
 
   synchronized void wanted(NodeId from, RangeMessage.Want want) {
-    Asker asker = new Asker(from, want.task().partition(), want.inputs()[0], want.positions()[0]);
+    Asker asker = new Asker(from, want.task(), want.inputs()[0], want.positions()[0]);
     if (unanswered.add(asker)) {
       chores.serve(() -> openAndAnswer(asker, want));
     }
@@ -77,7 +78,7 @@ final class RangeSource {
   private int openAndAnswer(Asker asker, RangeMessage.Want want) {
     List<CompletableFuture<List<RangeReply.Stretch>>> opened = new ArrayList<>();
     for (int input : want.inputs()) {
-      opened.add(survey(input).thenCompose(files -> open(files, asker.partition())));
+      opened.add(survey(input).thenCompose(files -> open(files, asker.task())));
     }
     CompletableFuture<?> all = FutureLists.allOf(opened);
     if (all.isDone()) {
@@ -87,16 +88,20 @@ final class RangeSource {
     return 0;
   }
 
-  private CompletableFuture<List<RangeReply.Stretch>> open(List<Ranges> files, int partition) {
-    return FutureLists.allOf(
-        files.stream()
-            .filter(ranges -> ranges.length(partition) > 0)
-            .map(ranges ->
-                bytesOf(ranges.file)
-                    .thenApply(bytes ->
-                        new RangeReply.Stretch(
-                            ranges.file, bytes, ranges.start(partition), ranges.length(partition))))
-            .toList());
+  private CompletableFuture<List<RangeReply.Stretch>> open(List<Ranges> files, PassTask task) {
+    List<CompletableFuture<RangeReply.Stretch>> stretches = new ArrayList<>();
+    for (Ranges ranges : files) {
+      long length = ranges.length(task.partition());
+      int from = (int) (length * task.slice() / pass.slices());
+      int rows = (int) (length * (task.slice() + 1) / pass.slices()) - from;
+      if (rows > 0) {
+        int start = ranges.start(task.partition()) + from;
+        stretches.add(
+            bytesOf(ranges.file)
+                .thenApply(bytes -> new RangeReply.Stretch(ranges.file, bytes, start, rows)));
+      }
+    }
+    return FutureLists.allOf(stretches);
   }
 
   private CompletableFuture<MemorySegment> bytesOf(Part file) {

@@ -13,6 +13,7 @@ import org.accrete.core.table.RunSchema;
  *
  * @param table the one that it makes, of the inputs' distinct rows
  * @param account the load that is charged for it
+ * @param slices each partition is sorted in so many tasks, which take equal shares of every range
  * @param excluded rows to leave out of the inputs that are {@code filtered}
  * @param sampleBytes what the table's sample may take
  */
@@ -23,6 +24,7 @@ public record PassOrder(
     RunSchema schema,
     Route route,
     int partitions,
+    int slices,
     List<Input> inputs,
     Optional<ColumnRanges> excluded,
     long sampleBytes) {

@@ -50,6 +50,11 @@ public record RuntimeLimits(
     return 512L * vectorRows * vectorRows;
   }
 
+  /** The most values that one task of a pass should sort, since a crash has it begin again. */
+  public long taskValues() {
+    return sortBufferBytes() / 5;
+  }
+
   /** So many rows are sealed in no time. */
   public int fewRows() {
     return stepRows / 8;

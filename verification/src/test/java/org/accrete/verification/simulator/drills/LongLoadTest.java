@@ -60,7 +60,8 @@ class LongLoadTest {
     cluster
         .network()
         .watch(frame -> {
-          if (frame.traffic() == Traffic.RANGES && rowBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
+          if (frame.traffic() == Traffic.RANGES
+              && rowBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
             faultAtBytes.set(Long.MAX_VALUE);
             fault.ifPresent(type ->
                 cluster.timeline().after(0, () -> cluster.inject(type, victim, 20 * SECOND)));
@@ -71,7 +72,7 @@ class LongLoadTest {
     long undisturbedNanos = cluster.timeline().now() - startNanos;
     assertTrue(undisturbedNanos > 60 * SECOND, "the load is too short to tell");
     long bytesOfALoad = rowBytes.get();
- assertTrue(bytesOfALoad > 0, "the load pulled no rows");
+    assertTrue(bytesOfALoad > 0, "the load pulled no rows");
     cluster.finish(undisturbed);
     cluster.settle();
 
@@ -79,7 +80,7 @@ class LongLoadTest {
     startNanos = cluster.timeline().now();
     long disturbed = cluster.submitClustered(job, "from");
     long nanos = cluster.timeline().now() - startNanos;
-    
+
     cluster.finish(disturbed);
     return nanos;
   }
