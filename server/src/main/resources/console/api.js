@@ -42,13 +42,21 @@ export class Refusal extends Error {
   }
 }
 
+/** The name that a token begins with. It means something only once a node has taken the token. */
+export const analystOf = (whole) => whole.split(".").slice(0, -2).join(".");
+
 export const token = {
   get: () => storedToken(home),
   set: (value) => storeToken(home, value),
-  /** The name that the token begins with. It means something only once a node has taken the token. */
-  holder: () => token.get().split(".").slice(0, -2).join("."),
-  forget: () => forgetToken(home),
+  holder: () => analystOf(token.get()),
+  forget() {
+    boundTokens.clear();
+    forgetToken(home);
+  },
 };
+
+/** Fails unless the cluster takes this token, which need not be the tab's. */
+export const verify = (whole) => call("GET", "cluster", undefined, SILENCE_MILLIS, whole);
 
 export const get = (path) => call("GET", path, undefined, SILENCE_MILLIS);
 
@@ -71,10 +79,11 @@ export async function survey() {
 export async function redeem(code) {
   const given = (await ask(home, "invitations/redeem", code, { method: "POST" })).token;
   if (!(await isTokenOf(code, given, home))) throw new Error(NOT_A_NODE);
-  token.set(given);
+  return given;
 }
 
-async function call(method, path, body, silence) {
+async function call(method, path, body, silence, whole = token.get()) {
+  if (!whole) throw new Refusal(UNAUTHENTICATED, { message: "This tab has been signed out." });
   // Each node is tried twice, the second time with more patience.
   const attempts = [silence, 4 * silence].flatMap((limit) => [...origins].map((at) => [at, limit]));
   let reason = "no node answers";
@@ -85,8 +94,8 @@ async function call(method, path, body, silence) {
     if (limit === COSTLY_SILENCE_MILLIS) abortIfFrozen(origin, attempt);
     try {
       const signal = AbortSignal.any([AbortSignal.timeout(limit), attempt.signal]);
-      const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, token.get());
-      return await withToken(origin, signal, send);
+      const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, whole);
+      return await withToken(whole, origin, signal, send);
     } catch (error) {
       // An impostor can send a 401 too, so one without a proof is believed last.
       if (error.unproven) doubted = error;
@@ -111,17 +120,17 @@ function abortIfFrozen(origin, attempt) {
 }
 
 /** A node that has restarted refuses the token that was bound to its earlier process. */
-async function withToken(origin, signal, send) {
+async function withToken(whole, origin, signal, send) {
   const known = boundTokens.get(origin);
-  if (known?.token === token.get()) {
+  if (known?.token === whole) {
     try {
       return await send(known.bound);
     } catch (error) {
       if (error.status !== UNAUTHENTICATED) throw error;
     }
   }
-  const bound = await bindToNode(token.get(), origin, signal);
-  boundTokens.set(origin, { token: token.get(), bound });
+  const bound = await bindToNode(whole, origin, signal);
+  boundTokens.set(origin, { token: whole, bound });
   return send(bound);
 }
 

@@ -4,11 +4,13 @@
 import { redeem, survey, token, UNAUTHENTICATED, UNAVAILABLE } from "./api.js";
 import { datasetPage } from "./dataset.js";
 import { badge, fitTables, patch } from "./dom.js";
+import { draft } from "./editor/draft.js";
 import { editorPage } from "./editor/page.js";
 import { health, overviewPage } from "./overview.js";
 import { unlock } from "./private-storage.js";
 import { queryPage } from "./query/page.js";
-import { signInPage } from "./sign-in.js";
+import { hasChangedHands, signIn, signOut } from "./session.js";
+import { signInPage, unusableLinkPage } from "./sign-in.js";
 
 const REFRESH_MILLIS = 400;
 const HIDDEN_REFRESH_MILLIS = 3000;
@@ -17,29 +19,41 @@ const main = document.querySelector("main");
 const trouble = document.getElementById("trouble");
 const summary = document.getElementById("health");
 const user = document.getElementById("user");
+const leaving = document.getElementById("sign-out");
 let current;
 
 async function route() {
   const [, code] = location.hash.match(/^#invitation=(\w+)$/) ?? [];
+  let complaint;
   if (code) {
     history.replaceState(null, "", "#/");
     try {
-      await redeem(code);
+      signIn(await redeem(code));
     } catch (error) {
-      if (!token.get()) return show(signInPage(route, error.message));
+      complaint = error.message;
     }
   }
   if (token.get()) await unlock(token.get());
   const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
   const [, dataset] = location.hash.match(/^#\/datasets\/([\w.@-]+)$/) ?? [];
-  if (!token.get()) show(signInPage(route));
+  if (!token.get()) show(signInPage(route, complaint));
+  else if (complaint) show(unusableLinkPage(route, leave, complaint));
   else if (dataset) show(datasetPage(dataset));
   else if (query) show(queryPage(query));
   else show(location.hash === "#/editor" ? editorPage() : overviewPage());
 }
 
+function leave() {
+  if (draft.get().typed && !confirm("Sign out, and discard what you have typed?")) return;
+  signOut();
+  route();
+}
+
 async function show(page) {
   current = page;
+  leaving.hidden = !token.get();
+  if (!token.get()) patch(summary);
+  if (!token.get() || user.textContent !== greeting()) patch(user);
   document.title = `${page.title} · Accrete`;
   main.replaceChildren(page.element);
   for (const link of document.querySelectorAll("nav a")) {
@@ -53,19 +67,20 @@ async function show(page) {
   }
 }
 
+const greeting = () => `Signed in as ${token.holder()}`;
+
 async function refresh(page) {
   try {
     const cluster = await survey();
+    if (current !== page) return;
     patch(summary, health(cluster));
-    patch(user, `Signed in as ${token.holder()}`);
+    patch(user, greeting());
     await page.refresh?.(cluster);
     report(null);
   } catch (error) {
     if (current !== page) return;
     if (error.status === UNAUTHENTICATED) {
       token.forget();
-      patch(summary);
-      patch(user);
       show(signInPage(route, error.message));
     } else {
       if (error.status === UNAVAILABLE) {
@@ -91,4 +106,10 @@ new MutationObserver(fitTables).observe(main, {
 });
 addEventListener("resize", fitTables);
 addEventListener("hashchange", route);
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted || !hasChangedHands()) return;
+  main.replaceChildren();
+  route();
+});
+leaving.addEventListener("click", leave);
 route();

@@ -514,7 +514,7 @@ paths:
     get:
       summary: The program, data sets, parameters and facts that a query was given
       responses:
-        "200": {description: The submission, content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/SubmissionInfo"}, {type: object, properties: {save_as: {type: [string, "null"]}}}]}}}}
+        "200": {description: The submission, content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/SubmissionInfo"}, {type: object, properties: {save_as: {type: [string, "null"]}, time_limit_seconds: {type: [number, "null"]}, memory_limit_bytes: {type: [integer, "null"]}}}]}}}}
         default: *problem
   /api/v1/queries/{query}/provenance:
     parameters: [*query]
@@ -902,6 +902,7 @@ components:
         id: *string
         state: {enum: [queued, running, recovering, stalled, complete, failed, cancelled]}
         reason: {type: [string, "null"]}
+        save: {enum: [not_asked, pending, saved, not_saved, unknown], description: "A refresh saves only when all its queries are complete. It is unknown once that refresh has begun again or expired"}
         seconds: *number
         tuples_joined: *integer
         bytes_sent: {type: integer, description: Only the rows that workers exchanged}

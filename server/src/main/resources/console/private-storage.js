@@ -19,16 +19,25 @@ export function unlock(token) {
   return inTurn(() => Promise.allSettled(storedNames().map((name) => load(token, name))));
 }
 
+/** Drops the texts in memory. Those in the tab's storage go too, unless they are `kept`. */
+export function lock({ kept = false } = {}) {
+  texts.clear();
+  holder = undefined;
+  if (!kept) for (const name of storedNames()) sessionStorage.removeItem(PREFIX + name);
+}
+
 export const privateText = (name) => texts.get(name) ?? null;
 
 /** A null removes the text. When the storage is full, `expendable` names go, first to last. */
 export function keepPrivately(name, text, expendable = []) {
+  if (!holder) return;
   texts.set(name, text);
   const token = holder;
   inTurn(async () => {
     if (texts.get(name) !== text) return;
     if (text === null) return sessionStorage.removeItem(PREFIX + name);
-    store(name, IS_SHARED ? await encrypted(token, name, text) : text, expendable);
+    const value = IS_SHARED ? await encrypted(token, name, text) : text;
+    if (texts.has(name)) store(name, value, expendable);
   });
 }
 
@@ -55,7 +64,7 @@ async function decrypted(token, name, stored) {
 async function load(token, name) {
   const stored = sessionStorage.getItem(PREFIX + name);
   const text = IS_SHARED ? await decrypted(token, name, stored) : stored;
-  if (!texts.has(name)) texts.set(name, text);
+  if (token === holder && !texts.has(name)) texts.set(name, text);
 }
 
 function store(name, value, [first, ...others]) {

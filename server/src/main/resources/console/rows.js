@@ -44,6 +44,8 @@ function rowBrowser(relation, onpick, notice) {
   /** All the rows, while they are shown in an order that the user has chosen. */
   let ordered;
   let shown = [];
+  /** Ends when the last order that was chosen is shown, or has been given up. */
+  let sorting;
 
   /** The server shortens a page of long symbols, so one request may not be enough. */
   async function* read(from, to) {
@@ -58,7 +60,9 @@ function rowBrowser(relation, onpick, notice) {
   async function show(wanted) {
     const next = Math.min(Math.max(wanted, 0), lastPage);
     const [from, to] = [next * PAGE_ROWS, Math.min(total, (next + 1) * PAGE_ROWS)];
+    const asked = ordered;
     const rows = ordered?.slice(from, to) ?? (await Array.fromAsync(read(from, to))).flat();
+    if (asked !== ordered) return;
     page = next;
     shown = rows;
     const range = lastPage > 0 ? `${exact(from + 1)}–${exact(to)} of ` : "";
@@ -93,7 +97,6 @@ function rowBrowser(relation, onpick, notice) {
     const choice = order.selectedIndex - 1;
     if (choice < 0) ordered = undefined;
     else if (total > MOST_SORTED_ROWS) {
-      order.selectedIndex = 0;
       const limit = exact(MOST_SORTED_ROWS);
       throw new Error(`A page sorts up to ${limit} rows. For more, run a query with "order by".`);
     } else {
@@ -107,22 +110,33 @@ function rowBrowser(relation, onpick, notice) {
   /** A spreadsheet runs a formula even if it is quoted, so the user says what the file is for. */
   async function download() {
     patch(notice);
-    const { pieces, hasFormula } = await csv((text) => text);
-    if (!hasFormula) return saveFile(pieces);
+    const unchanged = (text) => text;
+    const plain = await csvAsShown(unchanged);
+    if (!plain.hasFormula) return saveFile(plain.pieces);
     if (!save.isConnected) throw new Error(changed(name));
     const defuse = (text) => (isFormula(text) ? `'${text}` : text);
     const choices = [
       button("button", "For a spreadsheet, with ' before each", notice, async () =>
-        saveFile((await csv(defuse)).pieces, "spreadsheet"),
+        saveFile((await csvAsShown(defuse)).pieces, "spreadsheet"),
       ),
       " ",
-      button("button", "Unchanged", notice, () => saveFile(pieces)),
+      button("button", "Unchanged", notice, async () =>
+        saveFile((await csvAsShown(unchanged, plain)).pieces),
+      ),
     ];
     const warning = "A spreadsheet would run some of these symbols as formulas. ";
     notice.replaceChildren(h("p.notice.warning", warning, choices));
   }
 
+  /** The order may change while rows are read, or while the user decides about formulas. */
+  async function csvAsShown(writeSymbol, earlier) {
+    let file = earlier;
+    for (await sorting; !file || file.source !== ordered; await sorting) file = await csv(writeSymbol);
+    return file;
+  }
+
   async function csv(writeSymbol) {
+    const source = ordered;
     let hasFormula = false;
     const write = (text) => {
       hasFormula ||= isFormula(text);
@@ -131,13 +145,13 @@ function rowBrowser(relation, onpick, notice) {
     const heading = (each) => (/^\w+$/.test(each.name) ? each.name : quoted(write(each.name)));
     const pieces = [columns.map(heading).join(",") + "\n"];
     try {
-      for await (const rows of ordered ? [ordered] : readAll()) {
+      for await (const rows of source ? [source] : readAll()) {
         pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns, write)).join("")));
       }
     } catch (cause) {
       throw new Error(`The file was not downloaded: ${cause.message}`, { cause });
     }
-    return { pieces, hasFormula };
+    return { pieces, hasFormula, source };
   }
 
   function saveFile(pieces, variant) {
@@ -161,10 +175,18 @@ function rowBrowser(relation, onpick, notice) {
     new Option("Sort by…"),
     columns.map((each) => [new Option(`${each.name} ↑`), new Option(`${each.name} ↓`)]),
   );
+  let shownChoice = 0;
   order.addEventListener("change", async () => {
+    const before = ordered;
     order.disabled = true;
     save.disabled = true;
-    await sort().catch(report);
+    sorting = sort().catch((error) => {
+      ordered = before;
+      order.selectedIndex = shownChoice;
+      report(new Error(`The order has not changed. ${error.message}`));
+    });
+    await sorting;
+    shownChoice = order.selectedIndex;
     order.disabled = false;
     save.disabled = false;
   });

@@ -27,6 +27,13 @@ export function storedToken(node) {
 
 export const forgetToken = (node) => sessionStorage.removeItem(keyOf(node));
 
+/** Also those of the tab's earlier pages, to which Back would lead. */
+export function forgetEveryToken(node) {
+  for (const key of Object.keys(sessionStorage)) {
+    if (key.startsWith(`token of ${node} `)) sessionStorage.removeItem(key);
+  }
+}
+
 /** Following a link makes an entry that has no state. */
 function keepPad() {
   if (pad && history.state?.pad !== pad) history.replaceState({ ...history.state, pad }, "");

@@ -2,12 +2,13 @@
 
 import { get } from "../api.js";
 import { keepPrivately, privateText } from "../private-storage.js";
+import { limitsOf } from "./limits.js";
 
 /**
  * Nothing that stands in for a data set's rows or a program's outputs. `missing` says which facts a
  * copied query had that the cluster did not keep.
  */
-export const NO_INPUTS = { use: {}, only: [], facts: "", missing: null };
+export const NO_INPUTS = { use: {}, only: [], limits: {}, facts: "", missing: null };
 
 /** `typed` says that the rules, facts or parameters have edits that no query has kept. */
 const BLANK = {
@@ -66,7 +67,7 @@ export async function copyQuery(id) {
   const given = await get(`queries/${id}/submission`);
   const { program, library, source, datasets, use, only, parameters, facts } = given;
   const text = library ? (await get(`rules/${library}`)).text : (source ?? unlinked(given));
-  const copy = { name: program.name, text, datasets, use, only, parameters };
+  const copy = { name: program.name, text, datasets, use, only, parameters, limits: limitsOf(given) };
   const missing = given.all_facts ? null : missingFacts(given);
   draft.change({ ...BLANK, ...copy, facts: facts.join("\n"), missing });
 }

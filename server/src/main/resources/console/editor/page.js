@@ -6,6 +6,7 @@ import { button, card, h, patch } from "../dom.js";
 import { codeArea } from "./code.js";
 import { draft, enterEditor } from "./draft.js";
 import { parameterFields, sourceFields } from "./inputs.js";
+import { limitFields } from "./limits.js";
 
 const TYPING_PAUSE_MILLIS = 250;
 const MOST_FACT_LINES_SHOWN = 8;
@@ -25,6 +26,7 @@ export function editorPage() {
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
   const name = h("input", { name: "name", oninput: edited });
   const sources = sourceFields(opened, edited);
+  const limits = limitFields(opened.limits, edited);
   const facts = h("textarea", { name: "facts", placeholder: "galaxy(42)", oninput: wrote });
   const parameters = parameterFields(opened.parameters, wrote);
   const code = codeArea(wrote, () => run.click());
@@ -37,7 +39,7 @@ export function editorPage() {
 
   function save() {
     const inputs = { ...sources.values(), facts: facts.value, parameters: parameters.values() };
-    draft.change({ ...program(), ...inputs, typed });
+    draft.change({ ...program(), ...inputs, limits: limits.texts(), typed });
   }
 
   function edited() {
@@ -77,7 +79,7 @@ export function editorPage() {
 
   /** Sound rules may still lack an input, or have a bad fact or parameter, which planning finds. */
   async function refusalOf({ missing: inputs }) {
-    const planned = await post("explain", submission()).catch((e) => e);
+    const planned = await send("explain");
     if (planned instanceof Error) return complaints(planned);
     const remedy = "Choose a data set that has them, or give them as facts.";
     return inputs.length > 0 && h("p.notice.bad", `No rows for ${inputs.join(", ")}. ${remedy}`);
@@ -87,20 +89,27 @@ export function editorPage() {
     if (draft.get().missing) throw new Error("First say whether to go on without those facts.");
     const lines = facts.value.split("\n").filter((line) => line.trim());
     const inputs = { ...sources.values(), facts: lines, parameters: parameters.values() };
-    return { program: program(), ...inputs };
+    return { program: program(), ...inputs, ...limits.values() };
+  }
+
+  /** Gives the reply, or the error that a field or the cluster has. */
+  async function send(path, more) {
+    try {
+      return await post(path, { ...submission(), ...more });
+    } catch (error) {
+      return error;
+    }
   }
 
   const run = button("button.primary", "Run", outlet, async () => {
-    const query = await post("queries", { ...submission(), request_id: newRequestId() }).catch(
-      (e) => e,
-    );
+    const query = await send("queries", { request_id: newRequestId() });
     if (query instanceof Error) return patch(outlet, complaints(query));
     draft.change({ typed: false });
     location.hash = `#/queries/${query.id}`;
   });
   const explain = button("button", "Explain", outlet, async () => {
     const askedAt = edits;
-    const outcome = await post("explain", submission()).catch((e) => e);
+    const outcome = await send("explain");
     if (askedAt !== edits) return;
     patch(outlet, outcome instanceof Error ? complaints(outcome) : h("pre.listing", outcome.plan));
   });
@@ -119,6 +128,7 @@ export function editorPage() {
       typed = false;
       parameters.clear();
       sources.clear();
+      limits.clear();
       facts.value = "";
       draft.change({ missing: null });
       missing?.remove();
@@ -140,6 +150,7 @@ export function editorPage() {
     "div.row.controls",
     h("label", "Name", name),
     sources.elements,
+    limits.elements,
     h("label.grow", "Facts for this query, one a line", facts),
     explain,
     run,
@@ -161,7 +172,7 @@ function signature({ inputs, outputs, datasets, warnings }, chosen, only, refusa
 }
 
 function complaints(error) {
-  if (!error.diagnostics.length) return h("p.notice.bad", error.message);
+  if (!error.diagnostics?.length) return h("p.notice.bad", error.message);
   return error.diagnostics.map((each) => diagnostic("bad", each));
 }
 

@@ -4,6 +4,7 @@ import { post } from "../api.js";
 import { h } from "../dom.js";
 import { missingFacts } from "../editor/draft.js";
 import { highlight } from "../editor/highlight.js";
+import { describeLimits } from "../editor/limits.js";
 import { symbol } from "../symbol.js";
 
 export async function inputs(given) {
@@ -39,6 +40,7 @@ export async function inputs(given) {
         !given.all_facts && h("div.quiet", missingFacts(given)),
       ),
       given.only.length > 0 && entry("Only these outputs", "only", given.only.join(", ")),
+      describeLimits(given).map(([title, text]) => entry(title, "limit", text)),
     ),
     !checked && h("p.quiet", "The program may have other parameters, and name other data sets."),
     h("details", h("summary", "Program"), h("pre.listing", highlight(given.program.text))),

@@ -13,12 +13,14 @@ import { whyCard } from "./why.js";
 
 export function queryPage(id) {
   const [heading, errors, body, rules] = [h("div.grow"), h("div"), h("div"), h("div")];
-  const given = h("div");
+  const [given, saved] = [h("div"), h("div")];
   const why = whyCard(id);
   const outputs = results(id, why.offer);
   const timeline = tracks();
   const machines = machinesCard(async () => (await get(`queries/${id}/profile?time=slices`)).time);
   let settled = false;
+  /** A refresh saves some time after each of its queries has ended. */
+  let awaitsSave = false;
   let submission;
 
   const edit = button("button", "Edit a copy", errors, async () => {
@@ -35,20 +37,22 @@ export function queryPage(id) {
   });
 
   async function refresh(cluster) {
-    if (settled) return;
+    if (settled && !awaitsSave) return;
     const query = await get(`queries/${id}`);
+    submission ??= await get(`queries/${id}/submission`);
+    patch(saved, submission.save_as && saving(query, submission.save_as));
+    awaitsSave = query.save === "pending";
+    if (settled) return;
     const [series, costs] = await Promise.all([
       get(`queries/${id}/timeline`),
       get(`queries/${id}/profile?time=none`),
     ]);
-    submission ??= await get(`queries/${id}/submission`);
     cancel.hidden = hasEnded(query);
     patch(heading, title(query));
     patch(
       body,
       query.reason && h(query.state === "failed" ? "pre.notice.bad" : "pre.notice", query.reason),
       query.notes.map((note) => h("p.notice.warning", note)),
-      submission.save_as && saving(query, submission.save_as),
       figures(query),
     );
     timeline.update(query, series, cluster);
@@ -65,6 +69,7 @@ export function queryPage(id) {
     "div",
     h("div.row.heading", heading, edit, cancel),
     errors,
+    saved,
     body,
     timeline.element,
     card("Inputs", given),
@@ -84,11 +89,16 @@ function title({ id, program, state, dataset, owner, submitted_millis: submitted
   ];
 }
 
-function saving(query, dataset) {
+function saving({ state, save }, dataset) {
   const link = h("a", { href: `#/datasets/${dataset}` }, dataset);
-  const ended = query.state === "complete" ? "were" : "were not";
-  const tense = hasEnded(query) ? ended : "will be";
-  return h("p.notice.saved", `Its outputs ${tense} saved in `, link, ".");
+  const orElse = (ofRefresh) => (state === "complete" ? ofRefresh : ".");
+  const words = {
+    pending: ["will be saved in ", link, orElse(" if the rest of its refresh completes.")],
+    saved: ["were saved in ", link, "."],
+    not_saved: ["were not saved in ", link, orElse(", because its refresh did not complete.")],
+    unknown: ["were for a refresh of ", link, ", whose outcome is no longer on record."],
+  };
+  return h(`p.notice.saved${save === "not_saved" ? ".warning" : ""}`, "Its outputs ", words[save]);
 }
 
 function figures(query) {

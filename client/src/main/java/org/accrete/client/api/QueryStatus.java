@@ -3,6 +3,7 @@ package org.accrete.client.api;
 import java.util.List;
 import java.util.Map;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.query.SaveState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public record QueryStatus(
     String id,
     QueryState state,
     @Nullable String reason,
+    SaveState save,
     double seconds,
     long tuplesJoined,
     long bytesSent,

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.query.SaveState;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Tag;
 import org.accrete.runtime.port.StageProgress;
@@ -31,6 +32,7 @@ public record QueryReport(
     long submittedAtMillis,
     QueryState state,
     String reason,
+    SaveState save,
     double seconds,
     long tuplesJoined,
     long bytesSent,

@@ -8,9 +8,11 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.query.SaveState;
 import org.accrete.core.table.Statistics;
 
 /** Describes queries to clients. */
@@ -53,6 +55,7 @@ final class StatusReporter {
         submission.wallMillis(),
         condition.state,
         condition.reason,
+        save(submission, condition.state),
         history.secondsBetween(submission.atMillis(), nowMillis),
         history.joined(),
         history.bytesSent(),
@@ -102,6 +105,27 @@ final class StatusReporter {
         .openRecovery()
         .map(recovery -> new Condition(QueryState.RECOVERING, recovery.cause()))
         .orElse(new Condition(QueryState.RUNNING, run.waitReason));
+  }
+
+  private SaveState save(SubmissionEntry submission, QueryState condition) {
+    if (submission.request().saveAs().isEmpty()) {
+      return SaveState.NOT_ASKED;
+    } else if (condition != QueryState.COMPLETE
+        || state.get(QueryOutcome.class, submission.query()).savedAnswers().isEmpty()) {
+      return saveAfter(condition);
+    }
+    return state.all(RefreshEntry.class).stream()
+        .filter(refresh -> refresh.queries().contains(submission.query()))
+        .findAny()
+        .map(refresh -> saveAfter(refresh.state()))
+        .orElse(SaveState.UNKNOWN);
+  }
+
+  private static SaveState saveAfter(QueryState work) {
+    if (!work.ended()) {
+      return SaveState.PENDING;
+    }
+    return work == QueryState.COMPLETE ? SaveState.SAVED : SaveState.NOT_SAVED;
   }
 
   private static boolean isOutput(SubmissionEntry submission, String relation) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.query.SaveState;
 import org.accrete.core.time.Activity;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.port.StageUsage;
@@ -73,6 +74,7 @@ class QueryPhasesTest {
         0,
         state,
         "",
+        SaveState.NOT_ASKED,
         seconds,
         0,
         0,

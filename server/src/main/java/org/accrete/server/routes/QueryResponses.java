@@ -30,6 +30,7 @@ final class QueryResponses {
         Long.toString(status.id()),
         status.state(),
         status.reason().isEmpty() ? null : status.reason(),
+        status.save(),
         status.seconds(),
         status.tuplesJoined(),
         status.bytesSent(),

@@ -40,7 +40,12 @@ final class QueryRoutes {
   private record Compiled(
       Origin origin, QueryRequest query, List<ErrorResponse.Diagnostic> warnings) {}
 
-  record Submission(@JsonUnwrapped SubmissionInfo given, @Nullable String saveAs) {}
+  /** A limit is absent if the query took the cluster's own. */
+  record Submission(
+      @JsonUnwrapped SubmissionInfo given,
+      @Nullable String saveAs,
+      @Nullable Double timeLimitSeconds,
+      @Nullable Long memoryLimitBytes) {}
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -170,7 +175,11 @@ final class QueryRoutes {
 
   private Submission submission(RouteRequest request) {
     QueryRequest query = await(service.submission(request.id("query")));
-    return new Submission(Invocations.info(query), query.saveAs().orElse(null));
+    return new Submission(
+        Invocations.info(query),
+        query.saveAs().orElse(null),
+        query.timeLimitMillis() > 0 ? query.timeLimitMillis() / 1e3 : null,
+        query.quotaBytes() > 0 ? query.quotaBytes() : null);
   }
 
   private SnapshotInfo snapshot(RouteRequest request) {

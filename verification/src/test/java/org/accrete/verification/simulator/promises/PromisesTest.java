@@ -32,6 +32,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.query.SaveState;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.usage.ResourceUsage;
@@ -421,6 +422,7 @@ final class PromisesTest {
         0,
         state,
         reason,
+        SaveState.NOT_ASKED,
         0,
         0,
         0,
