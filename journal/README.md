@@ -250,6 +250,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [components over refreshed links could not be planned](bugs/components-of-refreshed-links.md) | fixed |
 | [an empty column got the default, and an HDF5 file with another layout counted as empty](bugs/absent-values-pass-unnoticed.md) | fixed |
 | [a node ignored its control group's memory limit, and the niceness that it was given](bugs/limits-of-the-process-ignored.md) | fixed |
+| [the console reported a save that had not happened, and showed a draft to the next analyst](bugs/console-misleads-and-shares-drafts.md) | fixed |
 | [five small faults of the console](bugs/console-drafts-and-frozen-nodes.md) | fixed |
 | [some entries of the catalogue were charged twice, and others to nobody](bugs/entries-charged-twice-or-never.md) | fixed |
 | [a hash table grew in one step](bugs/hash-tables-grow-in-one-step.md) | partly fixed |
