@@ -227,13 +227,15 @@ def test_so_have_rows_that_were_sorted_during_a_download(
     browser: Any, cluster: Any, tmp_path: Path
 ) -> None:
     open_rows(browser, cluster, THIRTY, tmp_path)
+    descends = browser.texts(".final td") == THIRTY[::-1][:20]
+    choice, expected = (2, THIRTY) if descends else (3, THIRTY[::-1])
     browser.driver.execute_script(HOLD_ONE_READ)
     browser.click("Download")
     eventually(lambda: browser.driver.execute_script("return window.held"))
-    browser.find("[name=order] option:last-child").click()
-    eventually(lambda: browser.texts(".final td") == THIRTY[::-1][:20])
+    browser.find(f"[name=order] option:nth-child({choice})").click()
+    eventually(lambda: browser.texts(".final td") == expected[:20])
     browser.driver.execute_script("release()")
-    assert downloaded(tmp_path / "copy.csv") == THIRTY[::-1]
+    assert downloaded(tmp_path / "copy.csv") == expected
 
 
 def test_a_sort_that_fails_is_not_shown_as_chosen(
