@@ -117,6 +117,7 @@ started from. They are not in this repository, and figures from them are marked 
 | --- | --- |
 | [reference evaluator](decisions/reference-evaluator.md) | What answers are compared with, and random programs |
 | [simulator](decisions/simulator.md) | What it found, and what it took to make it find things |
+| [simulated costs](decisions/simulated-costs.md) | A model of rented machines, and its table for 200 of them beside the real one |
 | [drills](decisions/drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [transcripts](decisions/transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
 | [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |

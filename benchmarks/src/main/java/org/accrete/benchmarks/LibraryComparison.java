@@ -3,7 +3,6 @@ package org.accrete.benchmarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -86,12 +85,7 @@ record LibraryComparison(
     for (int run = 0; run < options.repeats; run++) {
       QueryStatus status = firstRun(text, dataset);
       ours = Math.min(ours, status.seconds());
-      status
-          .outputs()
-          .forEach((relation, output) ->
-              answers.put(
-                  relation,
-                  new OutputDigest(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
+      answers.putAll(Workload.answer(status));
     }
     Program program = Compiler.compile("", text.text());
     List<RelationSchema> inputs = program.inputs().stream().map(WorkloadFiles::schema).toList();

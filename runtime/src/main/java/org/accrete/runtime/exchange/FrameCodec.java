@@ -52,6 +52,19 @@ public final class FrameCodec {
     out.putInt(CREDIT).putInt(worker).putInt(level).putInt(bytes);
   }
 
+  /** The rows of all batches in the frame that begins at {@code start}. */
+  public static int countRows(byte[] bytes, int start) {
+    ByteBuffer in = ColumnCodec.reader(bytes).position(start);
+    var _ = Header.read(in);
+    int rows = 0;
+    for (int at = in.position() + Integer.BYTES; at < bytes.length; ) {
+      boolean isCredit = in.getInt(at) == CREDIT;
+      rows += isCredit ? 0 : in.getInt(at + 4 * Integer.BYTES);
+      at += isCredit ? 4 * Integer.BYTES : in.getInt(at + Integer.BYTES);
+    }
+    return rows;
+  }
+
   /**
    * Hands each thing in a frame to the inbox that it is for. A batch is copied, or it would keep
    * the whole frame on the heap.

@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "simulate",
     mixinStandardHelpOptions = true,
+    subcommands = FullSizeCommand.class,
     description =
         "Runs simulated clusters, and checks every promise. One seed also prints its trace.",
     footer = {"", "  bin/simulate --seeds 2000", "  bin/simulate --seed 17"})
@@ -67,7 +68,8 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+    CommandLine command = new CommandLine(new SimulateCommand());
+    System.exit(command.setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   /** The verdict on the one scenario that {@link Scenario#arguments} describes. */

@@ -3,13 +3,16 @@ package org.accrete.verification.simulator;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
 import org.accrete.verification.programs.SeededRandom;
@@ -26,8 +29,22 @@ final class SimulatedClient {
   private final SimulatedCluster cluster;
   private final SeededRandom random;
   private final List<String> waiting = new ArrayList<>();
+  private final Queue<Runnable> heldBack = new ArrayDeque<>();
+  private final Supplier<SimulatedMachine> nextMachine;
+  private int freeSlots;
 
   SimulatedClient(SimulatedCluster cluster, SeededRandom random) {
+    this(cluster, random, () -> random.pick(cluster.machines), Integer.MAX_VALUE);
+  }
+
+  /** A client that has at most so many requests open, and chooses where they go. */
+  SimulatedClient(
+      SimulatedCluster cluster,
+      SeededRandom random,
+      Supplier<SimulatedMachine> nextMachine,
+      int atOnce) {
+    this.nextMachine = nextMachine;
+    freeSlots = atOnce;
     this.cluster = cluster;
     this.random = random;
   }
@@ -37,8 +54,20 @@ final class SimulatedClient {
       String name, Function<ClusterService, CompletableFuture<T>> request) {
     CompletableFuture<T> reply = new CompletableFuture<>();
     waiting.add(name);
-    attempt(request, reply);
-    return reply.whenComplete((_, _) -> waiting.remove(name));
+    heldBack.add(() -> attempt(request, reply));
+    startHeldBack();
+    return reply.whenComplete((_, _) -> {
+      waiting.remove(name);
+      freeSlots++;
+      startHeldBack();
+    });
+  }
+
+  private void startHeldBack() {
+    if (freeSlots > 0 && !heldBack.isEmpty()) {
+      freeSlots--;
+      heldBack.remove().run();
+    }
   }
 
   /** Repeats the request until the reply satisfies the condition. */
@@ -72,7 +101,7 @@ final class SimulatedClient {
     var _ =
         again.thenRun(
             () -> cluster.timeline.after(50 * MILLISECOND, () -> attempt(request, reply)));
-    SimulatedMachine machine = random.pick(cluster.machines);
+    SimulatedMachine machine = nextMachine.get();
     cluster.timeline.after(
         machine.incarnation().isPresent() ? PATIENCE : 0, () -> again.complete(null));
     BiConsumer<T, @Nullable Throwable> onReply =

@@ -3,6 +3,7 @@ package org.accrete.verification.simulator;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.accrete.control.ControlSettings;
 import org.accrete.control.Node;
@@ -11,6 +12,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.costs.CostedProcess;
 import org.accrete.verification.simulator.world.DiskQueue;
 import org.accrete.verification.simulator.world.LogReplica;
 import org.accrete.verification.simulator.world.SimulatedDisk;
@@ -40,6 +42,8 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
   private final SeededRandom random;
   private @Nullable Incarnation incarnation;
   private OptionalLong spillBudgetBytes = OptionalLong.empty();
+  private @Nullable BiFunction<SimulatedProcess, Network, CostedProcess> costs;
+  private @Nullable CostedProcess costed;
   private long starts;
   private long sentBytes;
   private int outages = 1;
@@ -77,6 +81,11 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     incarnation().ifPresent(it -> it.memory().spillBeyond(budgetBytes));
   }
 
+  /** The processes that start from now on pay for their work and their frames. */
+  void payCosts(BiFunction<SimulatedProcess, Network, CostedProcess> model) {
+    costs = model;
+  }
+
   /** Kills the process. It stays dead until {@link #start} has been called once for each stop. */
   void stop() {
     outages++;
@@ -102,6 +111,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     powered = true;
     SimulatedProcess process =
         new SimulatedProcess(cluster.timeline, cluster.latencies, random.fork(), diskQueue);
+    costed = costs == null ? null : costs.apply(process, network);
     SimulatedMemory memory =
         new SimulatedMemory(
             cluster.budgetBytes, what -> cluster.counters.merge(what, 1L, Long::sum));
@@ -127,15 +137,15 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     Node node =
         new Node(
             settings,
-            process,
+            costed == null ? process : costed,
             () ->
                 Instant.ofEpochSecond(
                     1_800_000_000,
                     cluster.timeline.now() + (cluster.clocksAreRight ? 0 : wallClockError)),
-            network,
+            costed == null ? network : costed,
             disk,
             memory,
-            process,
+            costed == null ? process : costed,
             () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
             new SimulatedIdentity(disk),
             replica,
@@ -160,7 +170,13 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
 
   @Override
   public void receive(NodeId from, Network.Traffic traffic, byte[] frame) {
-    runOnNode(node -> node.receive(from, traffic, frame));
+    runOnNode(node -> {
+      if (costed == null) {
+        node.receive(from, traffic, frame);
+      } else {
+        costed.receive(from, traffic, frame, () -> node.receive(from, traffic, frame));
+      }
+    });
   }
 
   @Override

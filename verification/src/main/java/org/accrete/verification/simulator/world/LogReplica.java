@@ -149,7 +149,7 @@ public final class LogReplica implements Consensus {
     int stop = Math.min(known, applied + log.random.between(1, 30));
     while (machine != null && applied < stop) {
       machine.apply(log.entries().get(applied++));
-      if (applied % 16 == 0) {
+      if (applied % log.entriesPerCompaction == 0) {
         compare(new Compaction(applied, snapshotOf(machine)));
       }
     }

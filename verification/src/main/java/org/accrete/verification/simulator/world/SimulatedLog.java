@@ -31,6 +31,7 @@ public final class SimulatedLog {
   private final Map<NodeId, LogReplica> latest = new HashMap<>();
   private List<NodeId> voters;
   private boolean replacing;
+  int entriesPerCompaction = 16;
 
   private final List<byte[]> entries = new ArrayList<>();
   private Optional<Compaction> compaction = Optional.empty();
@@ -65,6 +66,11 @@ public final class SimulatedLog {
     LogReplica replica = new LogReplica(this, node, process);
     latest.put(node, replica);
     return replica;
+  }
+
+  /** For a catalogue so large that its snapshots would take most of the simulator's time. */
+  public void compactEvery(int entries) {
+    entriesPerCompaction = entries;
   }
 
   /** The coordinators at present. */
