@@ -217,8 +217,8 @@ final class StorageAgent implements Agent {
         downloads.announced(part);
       }
       case StorageMessage.Ask(Part part) -> chunkServer.asked(from, part);
-      case StorageMessage.Present(Part part) ->
-          downloads.of(part).forEach(each -> each.presentAt(from));
+      case StorageMessage.Present(Part part, boolean sending) ->
+          downloads.of(part).forEach(each -> each.presentAt(from, sending));
       case StorageMessage.Absent(Part part) ->
           downloads.of(part).forEach(each -> each.absentAt(from));
       case StorageMessage.Damaged(Part part) ->

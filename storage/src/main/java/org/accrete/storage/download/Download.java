@@ -1,5 +1,6 @@
 package org.accrete.storage.download;
 
+import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
@@ -9,8 +10,11 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -24,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The receiver asks for every chunk, so it alone bounds what is in flight and recovers from what
  * is lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
- * they may come from any mix of sources.
+ * they may come from any mix of sources. It moves to a holder that answers faster.
+ *
+ * <p>Silence does not show that a chunk was lost. A link keeps its order, so a source is asked for
+ * a chunk again only once it has said that it has nothing more to send.
  *
  * <p>If this node has a damaged file of the part, it also tries to mend that: first alone, and then
  * with each other damaged file that it hears of.
@@ -53,10 +60,20 @@ public final class Download {
   /** A file that did not help may do so later, if it could not be read at the time. */
   private static final long MEND_AGAIN_NANOS = 60 * SECOND;
 
+  private record Request(NodeId source, long atNanos) {}
+
   private final StorageIo io;
   private final ManifestView view;
   private final Part part;
   private final DownloadSink sink;
+  private final SourceDelays delays;
+
+  /** The nodes that are known to have the part. */
+  private final Set<NodeId> holders = new LinkedHashSet<>();
+
+  /** By chunk, the requests that have not been answered. */
+  private final Map<Integer, Request> unanswered = new TreeMap<>();
+
   private final Map<Integer, MemorySegment> unwritten = new HashMap<>();
   private final CRC32C checksum = new CRC32C();
   private final Set<NodeId> contributors = new LinkedHashSet<>();
@@ -76,13 +93,20 @@ public final class Download {
   private long heardNanos;
   private OptionalLong awaitsSickSince = OptionalLong.empty();
 
-  Download(StorageIo io, ManifestView view, Part part, Priority priority, DownloadSink sink) {
+  Download(
+      StorageIo io,
+      ManifestView view,
+      SourceDelays delays,
+      Part part,
+      Priority priority,
+      DownloadSink sink) {
+    this.delays = delays;
     this.io = io;
     this.view = view;
     this.part = part;
     this.priority = priority;
     this.sink = sink;
-    this.search = new ReplicaSearch(io, view, part);
+    this.search = new ReplicaSearch(io, view, part, holders);
     this.heardNanos = io.nanos();
   }
 
@@ -100,6 +124,10 @@ public final class Download {
 
   boolean hasEnded() {
     return ended;
+  }
+
+  Optional<NodeId> source() {
+    return Optional.ofNullable(source);
   }
 
   boolean hasSource() {
@@ -125,22 +153,38 @@ public final class Download {
     return requested - written;
   }
 
-  public void presentAt(NodeId node) {
+  /** {@code sending} says that the node has yet to send some of what it was asked for. */
+  public void presentAt(NodeId node, boolean sending) {
+    holders.add(node);
     if (source == null) {
       source = node;
       heardNanos = io.nanos();
       if (!view.isSick(node)) {
         awaitsSickSince = OptionalLong.empty();
       }
-      for (int chunk = received; chunk < requested; chunk++) {
-        if (!unwritten.containsKey(chunk)) {
-          io.send(node, new StorageMessage.Want(part, chunk, chunk + 1));
+      for (int chunk : List.copyOf(unanswered.keySet())) {
+        Request earlier = requireNonNull(unanswered.get(chunk));
+        boolean isSameSource = earlier.source().equals(node);
+        if (!isSameSource) {
+          delays.record(earlier.source(), io.nanos() - earlier.atNanos(), io.nanos());
+        }
+        if (!(isSameSource && sending)) {
+          want(node, chunk, chunk + 1);
         }
       }
     }
   }
 
+  /** An offer names the node as a holder. That says nothing of what it has sent. */
+  void offeredAt(NodeId node) {
+    holders.add(node);
+    if (unanswered.isEmpty()) {
+      presentAt(node, false);
+    }
+  }
+
   public void absentAt(NodeId node) {
+    holders.remove(node);
     if (node.equals(source)) {
       searchAgain();
     } else {
@@ -153,14 +197,16 @@ public final class Download {
       return;
     }
     if (isWorthTrying(node)) {
-      presentAt(node);
+      presentAt(node, false);
     } else {
+      holders.remove(node);
       search.absentAt(node);
     }
   }
 
   /** Other nodes may have the part than last time. */
   void nodesChanged() {
+    holders.removeIf(node -> !view.isUp(node) || view.isSick(node));
     if (source == null || !view.isUp(source) || view.isSick(source)) {
       searchAgain();
       closeWindow();
@@ -177,6 +223,11 @@ public final class Download {
     if (chunk >= received
         && chunk < requested
         && bytes.byteSize() == io.chunking().length(part, chunk)) {
+      Request request = unanswered.remove(chunk);
+      if (request != null && request.source().equals(from)) {
+        delays.record(from, io.nanos() - request.atNanos(), io.nanos());
+        source = source == null ? from : source;
+      }
       unwritten.put(chunk, bytes);
       contributors.add(from);
       awaitsSickSince = OptionalLong.empty();
@@ -205,7 +256,7 @@ public final class Download {
       triedNanos.put(io.self(), io.nanos());
       write(this::mend, true);
     }
-    if (source != null && requested == received + unwritten.size()) {
+    if (source != null && unanswered.isEmpty()) {
       heardNanos = io.nanos();
     } else if (source != null && silentNanos() > SOURCE_TIMEOUT_NANOS) {
       if (view.isSick(source) && awaitsSickSince.isEmpty()) {
@@ -225,16 +276,28 @@ public final class Download {
     return 0;
   }
 
-  private int request(NodeId from, int allowance) {
+  private int request(NodeId present, int allowance) {
     int left = io.chunking().count(part) - requested;
     int count = Math.min(Math.min(left, WINDOW_CHUNKS - window()), allowance);
     if (count <= 0
         || (count < Math.min(left, CHUNKS_PER_REQUEST) && window() >= CHUNKS_PER_REQUEST)) {
       return 0;
     }
-    io.send(from, new StorageMessage.Want(part, requested, requested + count));
+    // Mending needs to know whose damaged bytes it has tried.
+    source =
+        sink.hasDamagedFile()
+            ? present
+            : delays.choose(
+                present, holders.stream().filter(node -> !view.isSick(node)).toList(), io.nanos());
+    want(source, requested, requested + count);
     requested += count;
     return count;
+  }
+
+  private void want(NodeId from, int first, int end) {
+    io.send(from, new StorageMessage.Want(part, first, end));
+    Request request = new Request(from, io.nanos());
+    IntStream.range(first, end).forEach(chunk -> unanswered.put(chunk, request));
   }
 
   private void writeWhatIsInOrder() {
@@ -297,6 +360,7 @@ public final class Download {
   private void startOver() {
     contributors.forEach(node -> io.send(node, new StorageMessage.Suspect(part)));
     contributors.clear();
+    holders.clear();
     checksum.reset();
     written = 0;
     received = 0;
@@ -306,12 +370,13 @@ public final class Download {
 
   private void searchAgain() {
     source = null;
-    search = new ReplicaSearch(io, view, part);
+    search = new ReplicaSearch(io, view, part, holders);
   }
 
   /** Lets other downloads use the room that this one cannot. */
   private void closeWindow() {
     unwritten.clear();
+    unanswered.clear();
     requested = received;
   }
 

@@ -19,6 +19,8 @@ import org.accrete.storage.message.StorageIo;
  * Shares one bounded window among all downloads, the most urgent first. Repair runs at a limited
  * rate, and has a small window of its own. Disks and links serve chunks in the order of asking, so
  * that window guarantees it a ninth of what the downloads get, however busy the node is.
+ *
+ * <p>Each source has an equal share of a window, so that a slow one cannot hold it all.
  */
 public final class DownloadScheduler {
   private static final int WINDOW_CHUNKS = 64;
@@ -29,6 +31,7 @@ public final class DownloadScheduler {
 
   private final StorageIo io;
   private final ManifestView view;
+  private final SourceDelays delays = new SourceDelays();
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
   private final Set<Long> loadingTables = new HashSet<>();
   private long repairPaidNanos;
@@ -41,7 +44,7 @@ public final class DownloadScheduler {
   }
 
   Download start(Part part, Priority priority, DownloadSink sink) {
-    Download download = new Download(io, view, part, priority, sink);
+    Download download = new Download(io, view, delays, part, priority, sink);
     byPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(download);
     return download;
   }
@@ -83,6 +86,14 @@ public final class DownloadScheduler {
     long now = io.nanos();
     repairPaidNanos =
         now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
+    SourceShares urgentShares =
+        new SourceShares(
+            WINDOW_CHUNKS,
+            all.stream().filter(each -> each.priority() != Priority.REPAIR).toList());
+    SourceShares repairShares =
+        new SourceShares(
+            REPAIR_WINDOW_CHUNKS,
+            all.stream().filter(each -> each.priority() == Priority.REPAIR).toList());
     boolean readerWaits = false;
     for (Download download : all) {
       if (view.isGarbage(download.part())) {
@@ -97,13 +108,13 @@ public final class DownloadScheduler {
                 : (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
         int shared = readerWaits ? 0 : Math.min(REPAIR_WINDOW_CHUNKS - repairs, free);
         int asked =
-            download.advance(
-                Math.min(affordable, Math.max(RESERVED_REPAIR_CHUNKS - repairs, shared)));
+            repairShares.advance(
+                download, Math.min(affordable, Math.max(RESERVED_REPAIR_CHUNKS - repairs, shared)));
         repairPaidNanos += isPaced ? asked * NANOS_PER_REPAIR_CHUNK : 0;
         repairs += asked;
         window += asked;
       } else {
-        window += download.advance(free);
+        window += urgentShares.advance(download, free);
         readerWaits |= download.priority() == Priority.DEMANDED && download.window() > 0;
       }
     }

@@ -131,7 +131,7 @@ public final class PartFetcher {
       request.failure = null;
       request.startOrContinue();
       if (request.download != null) {
-        request.download.presentAt(from);
+        request.download.offeredAt(from);
         if (payload.byteSize() == part.bytes() && downloads.admitUnasked()) {
           request.download.acceptUnasked(from, payload);
         }

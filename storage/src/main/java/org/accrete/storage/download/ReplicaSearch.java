@@ -2,6 +2,7 @@ package org.accrete.storage.download;
 
 import static org.accrete.storage.message.StorageIo.SECOND;
 
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.accrete.core.env.ClusterSize;
@@ -28,6 +29,7 @@ final class ReplicaSearch {
   private final StorageIo io;
   private final ManifestView view;
   private final Part part;
+  private final Collection<NodeId> likely;
   private final Set<NodeId> awaited = new LinkedHashSet<>();
   private int rounds;
   private boolean askedAll;
@@ -36,7 +38,9 @@ final class ReplicaSearch {
   private int fruitlessRounds;
   private long nextRoundNanos;
 
-  ReplicaSearch(StorageIo io, ManifestView view, Part part) {
+  /** The {@code likely} holders are asked together with the replicas. */
+  ReplicaSearch(StorageIo io, ManifestView view, Part part, Collection<NodeId> likely) {
+    this.likely = likely;
     this.io = io;
     this.view = view;
     this.part = part;
@@ -54,6 +58,7 @@ final class ReplicaSearch {
         rounds > 0 && (askedAll || awaited.isEmpty() || rounds >= mostRounds) && mayBeAnywhere;
     awaited.clear();
     awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.allReplicas(part));
+    likely.stream().filter(view::isUp).forEach(awaited::add);
     awaited.remove(io.self());
     if (view.isStaged(part)) {
       awaited.removeIf(view::isSick);

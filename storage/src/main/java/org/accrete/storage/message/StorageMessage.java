@@ -23,7 +23,8 @@ public sealed interface StorageMessage {
   /** Can you supply this part? */
   record Ask(Part part) implements StorageMessage {}
 
-  record Present(Part part) implements StorageMessage {}
+  /** I can, and if {@code sending}, some chunks that you want have yet to leave. */
+  record Present(Part part, boolean sending) implements StorageMessage {}
 
   record Absent(Part part) implements StorageMessage {}
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
@@ -50,7 +51,10 @@ public final class ChunkServer {
 
   public void asked(NodeId from, Part part) {
     if (local.has(part) || !uploads.of(part).isEmpty()) {
-      io.send(from, new StorageMessage.Present(part));
+      boolean sending =
+          Stream.concat(reading.stream(), waiting.stream())
+              .anyMatch(each -> each.from().equals(from) && each.part().equals(part));
+      io.send(from, new StorageMessage.Present(part, sending));
     } else if (local.isUnusable(part)) {
       io.send(from, new StorageMessage.Damaged(part));
     } else {
