@@ -212,6 +212,7 @@ final class StateDispatcher {
             repairing,
             new TreeSet<>(holdings.incompleteTables()),
             new TreeSet<>(holdings.fetchingCold()),
+            holdings.standIns(),
             List.copyOf(holdings.unavailable()),
             holdings.keptDead().stream().filter(LostDecisions::seeks).toList(),
             uncheckpointed,

@@ -30,6 +30,7 @@ import org.accrete.storage.files.Scrubber;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.ReplicaReport;
+import org.accrete.storage.manifest.StandInReport;
 import org.accrete.storage.message.StorageFrame;
 import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
@@ -67,6 +68,7 @@ final class StorageAgent implements Agent {
           Set.of(),
           Set.of(),
           Set.of(),
+          StandInReport.NONE,
           Set.of(),
           List.of(),
           DiskUsage.UNLIMITED);
@@ -114,7 +116,7 @@ final class StorageAgent implements Agent {
       reads.advance();
       repair.advance(monitor.usage(), stagesAreRunning, io.nanos());
       fetcher.advance();
-      downloads.advance();
+      downloads.advance(stagesAreRunning || !uploads.isIdle());
       gc.advance();
       if (monitor.hasJustRefusedAPart()) {
         gc.dropCheckpointedRuns();
@@ -129,6 +131,7 @@ final class StorageAgent implements Agent {
               lost.isEmpty() ? whole : repair.wholeBut(lost),
               repair.lacking(),
               repair.fetchingCold(),
+              repair.standIns(),
               lost,
               gc.kept(),
               monitor.usage());
@@ -206,16 +209,16 @@ final class StorageAgent implements Agent {
       return;
     }
     switch (frame.message()) {
-      case StorageMessage.Offer(Part part, List<Part> runs) ->
-          fetcher.offered(from, part, runs, frame.payload());
+      case StorageMessage.Offer offer ->
+          fetcher.offered(from, offer, frame.payload(), monitor.usage());
+      case StorageMessage.Fetching report ->
+          uploads.of(report.part()).forEach(each -> each.fetchingAt(from, report));
       case StorageMessage.Stored(Part part) ->
           uploads.of(part).forEach(each -> each.storedAt(from));
       case StorageMessage.Refused(Part part, String reason) ->
           uploads.of(part).forEach(each -> each.refusedAt(from, reason));
-      case StorageMessage.Announce(Part part) -> {
-        repair.announced(part);
-        downloads.announced(part);
-      }
+      case StorageMessage.Excuse(Part part, List<NodeId> sources) ->
+          fetcher.excuse(from, part, sources);
       case StorageMessage.Ask(Part part) -> chunkServer.asked(from, part);
       case StorageMessage.Present(Part part, boolean sending) ->
           downloads.of(part).forEach(each -> each.presentAt(from, sending));

@@ -76,7 +76,12 @@ class DraftTest {
         .node(1)
         .storage
         .receive(
-            cluster.node(0).id, StorageFrame.of(new StorageMessage.Offer(merged, runs), 0).bytes());
+            cluster.node(0).id,
+            StorageFrame.of(
+                    new StorageMessage.Offer(
+                        merged, StorageMessage.Role.REQUIRED, List.of(cluster.node(0).id), runs),
+                    0)
+                .bytes());
     cluster.runFor(1);
     assertEquals(List.of(1), cluster.holders(merged));
   }

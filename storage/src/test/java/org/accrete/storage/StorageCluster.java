@@ -47,7 +47,7 @@ import org.accrete.storage.message.Chunking;
 final class StorageCluster {
   static final int MOST_SEARCHES = 32;
 
-  private static final int CHUNK_BYTES = 100;
+  static final int CHUNK_BYTES = 100;
   private static final int LONGEST_DELAY_NANOS = 3_000_000;
 
   private record Event(long nanos, long serial, Runnable action) {}
@@ -66,6 +66,7 @@ final class StorageCluster {
   private final Map<Part, byte[]> contents = new HashMap<>();
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::serial));
+  private Optional<Processors> processors = Optional.empty();
   private List<Replicas> placement;
   private long now;
   private long serial;
@@ -81,6 +82,12 @@ final class StorageCluster {
     }
     placement = List.of(replicas(0, 1));
     announce();
+  }
+
+  /** From now on frames keep their order, and take their nodes' time. */
+  Processors chargeForFrames() {
+    processors = Optional.of(new Processors(this));
+    return processors.get();
   }
 
   Member node(int index) {
@@ -146,6 +153,17 @@ final class StorageCluster {
 
   Part invent(byte[] content, int ordinal) {
     return invent(content, 0, ordinal);
+  }
+
+  /** Opens a new table, whose parts all have the same bytes. */
+  List<Part> inventOnePerPartition(int bytes) {
+    Part first = invent(bytes);
+    List<Part> parts = new ArrayList<>();
+    for (int partition = 0; partition < placement.size(); partition++) {
+      parts.add(new Part(first.table(), partition, 0, 1, bytes, first.checksum()));
+      contents.put(parts.getLast(), contents.get(first));
+    }
+    return parts;
   }
 
   /** A table file with a random body. */
@@ -249,7 +267,7 @@ final class StorageCluster {
     runUntil(() -> now >= end);
   }
 
-  private void after(long nanos, Runnable action) {
+  void after(long nanos, Runnable action) {
     events.add(new Event(now + nanos, serial++, action));
   }
 
@@ -313,8 +331,11 @@ final class StorageCluster {
       Member peer =
           members.stream().filter(member -> member.id.equals(to)).findFirst().orElseThrow();
       addressed.add(to);
+      Runnable arrival = () -> peer.storage.receive(id, frame);
       if (random.nextDouble() >= loss) {
-        peer.inThisLife(random.nextInt(LONGEST_DELAY_NANOS), () -> peer.storage.receive(id, frame));
+        processors.ifPresentOrElse(
+            each -> each.carry(id, to, frame, () -> peer.inThisLife(0, arrival)),
+            () -> peer.inThisLife(random.nextInt(LONGEST_DELAY_NANOS), arrival));
       }
     }
 

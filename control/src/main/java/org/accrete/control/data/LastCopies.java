@@ -13,8 +13,8 @@ import org.accrete.core.usage.ResourceUsage;
 import org.accrete.storage.files.PartFiles;
 
 /**
- * Holds back an acknowledgement until the cold replicas have their copies too. It does not wait for
- * one that is sick or nearly full, or has put the copy off after a loss.
+ * Holds back an acknowledgement until the cold replicas, or their stand-ins, have their copies too.
+ * It does not wait for one that is sick or nearly full, or has put the copy off after a loss.
  */
 public final class LastCopies {
   private final WorkingState workingState;

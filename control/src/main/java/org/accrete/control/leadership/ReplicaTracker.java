@@ -1,5 +1,8 @@
 package org.accrete.control.leadership;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,18 +97,56 @@ public final class ReplicaTracker {
   }
 
   /**
-   * Whether a healthy cold replica may be fetching a table that it knows from this report version.
+   * Whether a healthy cold replica may be fetching a table that it knows from this report version,
+   * and stand-ins do not make up for that.
    */
   public boolean isFetchedCold(long table, long sinceVersion) {
-    return replicaSetsOf(table)
-        .flatMap(each -> each.cold().stream())
-        .filter(state.view()::isWell)
-        .map(reports::get)
-        .anyMatch(report ->
-            report == null
-                || report.reportVersion() < sinceVersion
-                || (report.fetchingCold().contains(table)
-                    && !report.unavailable().contains(table)));
+    Map<Part, List<NodeId>> standIns = standIns(table);
+    return partsToCheck(table)
+        .anyMatch(part -> lacksACopy(part, standIns.getOrDefault(part, List.of()), sinceVersion));
+  }
+
+  private boolean lacksACopy(Part part, List<NodeId> standIns, long sinceVersion) {
+    ClusterView view = state.view();
+    ReplicaSet replicaSet = view.placement().get(view.partitionOf(part));
+    List<NodeId> notAwaited =
+        replicaSet.cold().stream().filter(node -> !isAwaited(node, part, sinceVersion)).toList();
+    boolean awaitsCold = notAwaited.size() < replicaSet.cold().size();
+    if (standIns.isEmpty()) {
+      return awaitsCold;
+    }
+    // One stand-in must not count for both a backup and a cold replica.
+    List<NodeId> holding = holding(replicaSet, part);
+    return (awaitsCold || !view.areSpreadEnough(holding, replicaSet.holders(), view.copies()))
+        && !view.areSpreadEnough(
+            Stream.of(holding, notAwaited, standIns).flatMap(List::stream).toList(),
+            replicaSet.allHolders(),
+            view.irreplaceableCopies());
+  }
+
+  private boolean isAwaited(NodeId cold, Part part, long sinceVersion) {
+    FileReport report = reports.get(cold);
+    return state.view().isWell(cold)
+        && (report == null
+            || report.reportVersion() < sinceVersion
+            || (report.fetchingCold().contains(part.table())
+                && report.standIns().mayLack(part)
+                && !report.unavailable().contains(part.table())));
+  }
+
+  /** A node that is being drained may be stopped at any moment, so its copies do not count. */
+  private Map<Part, List<NodeId>> standIns(long table) {
+    Map<Part, List<NodeId>> standIns = new HashMap<>();
+    for (FileReport report : reports.values()) {
+      for (Part part : report.standIns().held()) {
+        if (part.table() == table
+            && isCurrent(report)
+            && state.view().findLive(report.node()).filter(node -> !node.draining()).isPresent()) {
+          standIns.computeIfAbsent(part, _ -> new ArrayList<>()).add(report.node());
+        }
+      }
+    }
+    return standIns;
   }
 
   /** The parts that are on no live node, by each node's last report. */
@@ -117,16 +158,28 @@ public final class ReplicaTracker {
 
   /** Whether every part of the table would survive the loss of a host, or of a rack. */
   public boolean isSafe(long table) {
-    ClusterView view = state.view();
+    Map<Part, List<NodeId>> standIns = standIns(table);
     return !state.uncopiedTables().contains(table)
-        && replicaSetsOf(table)
-            .allMatch(
-                each -> view.areSpreadEnough(holding(each, table), each.holders(), view.copies()));
+        && partsToCheck(table)
+            .allMatch(part -> isSafe(part, standIns.getOrDefault(part, List.of())));
+  }
+
+  /** Stand-ins count only beside the owner, or the next reader would wait for it. */
+  private boolean isSafe(Part part, List<NodeId> standIns) {
+    ClusterView view = state.view();
+    ReplicaSet replicaSet = view.placement().get(view.partitionOf(part));
+    List<NodeId> holding = new ArrayList<>(holding(replicaSet, part));
+    if (holding.contains(replicaSet.owner())) {
+      holding.addAll(standIns);
+    }
+    return view.areSpreadEnough(holding, replicaSet.holders(), view.copies());
   }
 
   /** Whether every part of the table is with one of its partition's holders. */
   public boolean isAvailable(long table) {
-    return replicaSetsOf(table).noneMatch(each -> holding(each, table).isEmpty());
+    ClusterView view = state.view();
+    return partsToCheck(table)
+        .noneMatch(part -> holding(view.placement().get(view.partitionOf(part)), part).isEmpty());
   }
 
   public boolean haveOwnersReported() {
@@ -246,16 +299,21 @@ public final class ReplicaTracker {
     return state.view().areSpreadEnough(whole, holders, copies);
   }
 
-  private Stream<ReplicaSet> replicaSetsOf(long table) {
-    ClusterView view = state.view();
-    return state.parts(table).stream().map(view::partitionOf).distinct().map(view.placement()::get);
+  /** Without stand-ins, reports say the same of all parts of a partition, so one is enough. */
+  private Stream<Part> partsToCheck(long table) {
+    Set<Integer> partitions = new HashSet<>();
+    boolean differ = reports.values().stream().anyMatch(each -> each.standIns().concerns(table));
+    return state.parts(table).stream()
+        .filter(part -> differ || partitions.add(state.view().partitionOf(part)));
   }
 
-  /** Those of the partition's owner and backups that have its parts of the table. */
-  private List<NodeId> holding(ReplicaSet replicaSet, long table) {
+  /** Those of the partition's owner and backups that have the part. */
+  private List<NodeId> holding(ReplicaSet replicaSet, Part part) {
     Predicate<FileReport> hasParts =
         report ->
-            !report.lacking().contains(table) || !report.partial().contains(replicaSet.partition());
+            !report.lacking().contains(part.table())
+                || !report.partial().contains(replicaSet.partition())
+                || !report.standIns().mayLack(part);
     return replicaSet.holders().stream()
         .filter(node -> state.view().isLive(node) && hasReported(node, hasParts))
         .toList();

@@ -9,6 +9,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.core.usage.ResourceUsage;
+import org.accrete.storage.manifest.StandInReport;
 
 /**
  * What a node says of its files. All the sets are empty when all is well, so reports are sent only
@@ -35,6 +36,7 @@ public record FileReport(
     Set<Integer> repairing,
     Set<Long> lacking,
     Set<Long> fetchingCold,
+    StandInReport standIns,
     List<Part> lost,
     List<Part> unknownRecords,
     Map<Integer, Long> uncheckpointed,
@@ -50,6 +52,7 @@ public record FileReport(
         repairing,
         lacking,
         fetchingCold,
+        standIns,
         lost,
         unknownRecords,
         uncheckpointed,

@@ -71,6 +71,7 @@ import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.storage.manifest.StandInReport;
 import org.junit.jupiter.api.Assertions;
 
 /**
@@ -654,6 +655,7 @@ final class LeaderFixture implements Consensus {
                       .map(TableParts::table)
                       .collect(Collectors.toSet())
                   : Set.of(),
+              StandInReport.NONE,
               lost,
               unknownRecords,
               uncheckpointed.stream()

@@ -1,7 +1,6 @@
 package org.accrete.storage.download;
 
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -24,9 +23,6 @@ import org.accrete.storage.message.StorageIo;
  * after one loss it waits, for a minute at most, until no stage has run for a few seconds.
  */
 final class ColdRepair {
-  /** Further parts are fetched once their load lists them. */
-  private static final int MAX_ANNOUNCED = 4096;
-
   private static final long LONGEST_WAIT_NANOS = 60 * StorageIo.SECOND;
 
   /** Longer than a query takes between two stages. A download that has begun is not stopped. */
@@ -39,9 +35,6 @@ final class ColdRepair {
 
   /** Without open tables, or a stream of small answers would keep the cluster degraded. */
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
-
-  /** Blocks of open loads. Fetched at once, they are still in their holders' page caches. */
-  private final Set<Part> announced = new LinkedHashSet<>();
 
   private Set<NodeId> up = Set.of();
   private OptionalLong lossNanos = OptionalLong.empty();
@@ -80,10 +73,8 @@ final class ColdRepair {
     missing.remove(part.table(), Set.of());
   }
 
-  void announced(Part part) {
-    if (announced.size() < MAX_ANNOUNCED) {
-      announced.add(part);
-    }
+  Set<Part> missing(long table) {
+    return missing.getOrDefault(table, Set.of());
   }
 
   /** A second loss soon after the first leaves no slack, and ends the wait. */
@@ -124,14 +115,6 @@ final class ColdRepair {
         }
       }
     }
-    for (Iterator<Part> parts = announced.iterator(); parts.hasNext(); ) {
-      Part part = parts.next();
-      if (!disk.hasRoomToSpare() || !isStillWanted(part)) {
-        parts.remove();
-      } else if (!slots.request(part)) {
-        return;
-      }
-    }
   }
 
   /**
@@ -152,13 +135,6 @@ final class ColdRepair {
   boolean counts(Part part) {
     return !view.manifest().open().contains(part.table())
         && missing.getOrDefault(part.table(), Set.of()).contains(part);
-  }
-
-  private boolean isStillWanted(Part part) {
-    return view.keepsCold(part)
-        && view.manifest().open().contains(part.table())
-        && !local.isVerified(part)
-        && !fetcher.isStuck(part);
   }
 
   private void count(Part part, int change) {

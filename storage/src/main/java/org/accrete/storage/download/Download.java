@@ -43,7 +43,9 @@ public final class Download {
     DEMANDED,
     /** Somebody is waiting for it to be durable. */
     OFFERED,
-    REPAIR
+    REPAIR,
+    /** A stand-in has the copy meanwhile. */
+    EXCUSED
   }
 
   private static final int WINDOW_CHUNKS = 16;
@@ -118,8 +120,12 @@ public final class Download {
     return priority;
   }
 
-  void raisePriority(Priority wanted) {
-    priority = wanted.compareTo(priority) < 0 ? wanted : priority;
+  void setPriority(Priority wanted) {
+    priority = wanted;
+  }
+
+  int chunksWritten() {
+    return written;
   }
 
   boolean hasEnded() {

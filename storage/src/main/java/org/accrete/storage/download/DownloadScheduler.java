@@ -4,11 +4,9 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.manifest.ManifestView;
@@ -21,6 +19,9 @@ import org.accrete.storage.message.StorageIo;
  * that window guarantees it a ninth of what the downloads get, however busy the node is.
  *
  * <p>Each source has an equal share of a window, so that a slow one cannot hold it all.
+ *
+ * <p>A node that has been excused from a part was slow a moment ago, and whatever runs next waits
+ * for it. So while it has any other work, it fetches such parts at a trickle.
  */
 public final class DownloadScheduler {
   private static final int WINDOW_CHUNKS = 64;
@@ -29,18 +30,26 @@ public final class DownloadScheduler {
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
+  private static final int EXCUSED_WINDOW_CHUNKS = 16;
+
+  /** A ninth of what a machine at a quarter of its speed can receive. */
+  private static final long NANOS_PER_EXCUSED_CHUNK =
+      SECOND * Chunking.DEFAULT.chunkBytes() / (4 << 20);
+
   private final StorageIo io;
   private final ManifestView view;
   private final SourceDelays delays = new SourceDelays();
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
-  private final Set<Long> loadingTables = new HashSet<>();
+
   private long repairPaidNanos;
+  private long excusedPaidNanos;
   private int window;
 
   public DownloadScheduler(StorageIo io, ManifestView view) {
     this.io = io;
     this.view = view;
     this.repairPaidNanos = io.nanos();
+    this.excusedPaidNanos = io.nanos();
   }
 
   Download start(Part part, Priority priority, DownloadSink sink) {
@@ -62,21 +71,26 @@ public final class DownloadScheduler {
     return window++ < 2 * WINDOW_CHUNKS;
   }
 
-  /** A load's further copies are part of the load, so they are not held to repair's rate. */
-  public void announced(Part part) {
-    loadingTables.add(part.table());
-  }
-
   public void nodesChanged() {
     all().forEach(Download::nodesChanged);
   }
 
-  public void advance() {
-    if (isIdle()) {
-      loadingTables.clear();
-    }
+  /** {@code isBusy} says whether this node has other work than downloads. */
+  public void advance(boolean isBusy) {
     List<Download> all = all();
-    all.sort(Comparator.comparing(Download::priority));
+    for (Download download : all) {
+      if (view.isGarbage(download.part())) {
+        download.cancel("table " + download.part().table() + " has been dropped");
+      }
+    }
+    List<Download> excused =
+        all.stream().filter(each -> each.priority() == Priority.EXCUSED).toList();
+    all.removeAll(excused);
+    advanceExcused(excused, isBusy || all.stream().anyMatch(Download::hasSource));
+    // Offered parts take turns, or one that only queued here would seem to its publisher to lag.
+    all.sort(
+        Comparator.comparing(Download::priority)
+            .thenComparingInt(each -> each.priority() == Priority.OFFERED ? each.window() : 0));
     int repairs =
         all.stream()
             .filter(each -> each.priority() == Priority.REPAIR)
@@ -96,21 +110,14 @@ public final class DownloadScheduler {
             all.stream().filter(each -> each.priority() == Priority.REPAIR).toList());
     boolean readerWaits = false;
     for (Download download : all) {
-      if (view.isGarbage(download.part())) {
-        download.cancel("table " + download.part().table() + " has been dropped");
-      }
       int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;
       if (download.priority() == Priority.REPAIR) {
-        boolean isPaced = !loadingTables.contains(download.part().table());
-        int affordable =
-            !isPaced
-                ? REPAIR_WINDOW_CHUNKS
-                : (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
+        int affordable = (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
         int shared = readerWaits ? 0 : Math.min(REPAIR_WINDOW_CHUNKS - repairs, free);
         int asked =
             repairShares.advance(
                 download, Math.min(affordable, Math.max(RESERVED_REPAIR_CHUNKS - repairs, shared)));
-        repairPaidNanos += isPaced ? asked * NANOS_PER_REPAIR_CHUNK : 0;
+        repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
         repairs += asked;
         window += asked;
       } else {
@@ -120,6 +127,20 @@ public final class DownloadScheduler {
     }
     byPart.values().forEach(downloads -> downloads.removeIf(Download::hasEnded));
     byPart.values().removeIf(List::isEmpty);
+  }
+
+  private void advanceExcused(List<Download> excused, boolean isBusy) {
+    long price = isBusy ? NANOS_PER_EXCUSED_CHUNK : NANOS_PER_REPAIR_CHUNK;
+    long now = io.nanos();
+    excusedPaidNanos = now - Math.min(now - excusedPaidNanos, EXCUSED_WINDOW_CHUNKS * price);
+    int free = EXCUSED_WINDOW_CHUNKS - excused.stream().mapToInt(Download::window).sum();
+    for (Download download : excused) {
+      // Until the commit, the sources are busy with copies that somebody waits for.
+      long affordable = view.isCommitted(download.part()) ? (now - excusedPaidNanos) / price : 0;
+      int asked = download.advance((int) Math.min(free, affordable));
+      excusedPaidNanos += asked * price;
+      free -= asked;
+    }
   }
 
   private List<Download> all() {

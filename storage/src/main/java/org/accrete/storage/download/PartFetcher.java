@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
@@ -25,6 +26,8 @@ import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
+import org.accrete.storage.message.StorageMessage.Manner;
+import org.accrete.storage.message.StorageMessage.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartFetcher {
   private static final long LEASE_NANOS = 15 * SECOND;
+  private static final long REPORT_NANOS = SECOND / 4;
   private static final long RETRY_PAUSE_NANOS = 2 * SECOND;
 
   /** Further offers are dropped, and made again by their publishers. */
@@ -49,6 +53,8 @@ public final class PartFetcher {
   private final DownloadScheduler downloads;
   private final PartMerger merger;
   private final LostParts lost;
+  private final OwnSlowness slowness = new OwnSlowness();
+  private final StandInParts standIns;
   private final int mostSearches;
   private final Map<Part, FetchRequest> requests = new LinkedHashMap<>();
 
@@ -73,6 +79,7 @@ public final class PartFetcher {
     this.local = local;
     this.downloads = downloads;
     lost = new LostParts(io, view);
+    standIns = new StandInParts(view, local);
   }
 
   /** Safe for any thread. */
@@ -82,7 +89,7 @@ public final class PartFetcher {
 
   /** Has the part mapped, for a reader. */
   public void demand(Part part) {
-    renew(part, Priority.DEMANDED);
+    renew(part, Priority.DEMANDED).isNeeded = true;
   }
 
   void repair(Part part) {
@@ -98,6 +105,10 @@ public final class PartFetcher {
   public void manifestChanged(boolean nodesChanged) {
     if (nodesChanged) {
       lost.clear();
+      // The node that was lost may have been a stand-in.
+      requests.values().stream()
+          .filter(request -> request.priority == Priority.EXCUSED)
+          .forEach(request -> renew(request.part, Priority.REPAIR));
       downloads.nodesChanged();
     }
     lost.forgetUnwanted();
@@ -112,13 +123,21 @@ public final class PartFetcher {
     return io.chunking().count(part);
   }
 
-  public void offered(NodeId from, Part part, List<Part> mergedFrom, MemorySegment payload) {
-    if (isStored(part)) {
+  public void offered(
+      NodeId from, StorageMessage.Offer offer, MemorySegment payload, DiskUsage disk) {
+    Part part = offer.part();
+    List<Part> mergedFrom = offer.mergedFrom();
+    boolean isRequired = offer.role() == Role.REQUIRED;
+    if ((!isRequired && !local.has(part) && !disk.hasRoomToSpare())
+        || (offer.role() == Role.STAND_IN && !standIns.add(part))) {
+      io.send(from, new StorageMessage.Refused(part, "it has no room to spare"));
+    } else if (isStored(part)) {
       io.send(from, new StorageMessage.Stored(part));
     } else if (requests.size() < MAX_REQUESTS_FOR_OFFERS || requests.containsKey(part)) {
       boolean isNews = !requests.containsKey(part);
       FetchRequest request = renew(part, Priority.OFFERED);
-      if (isNews && payload.byteSize() == 0) {
+      request.isNeeded |= isRequired;
+      if (isNews && isRequired && payload.byteSize() == 0) {
         request.recipe =
             mergedFrom.stream().anyMatch(local::isVerified)
                 ? merger.merging(mergedFrom)
@@ -130,13 +149,50 @@ public final class PartFetcher {
       request.offerers.add(from);
       request.failure = null;
       request.startOrContinue();
+
       if (request.download != null) {
-        request.download.offeredAt(from);
+        offer.sources().forEach(request.download::offeredAt);
         if (payload.byteSize() == part.bytes() && downloads.admitUnasked()) {
           request.download.acceptUnasked(from, payload);
         }
       }
     }
+  }
+
+  /** Another node takes this one's place. A replica goes on without haste, and a stand-in stops. */
+  public void excuse(NodeId from, Part part, List<NodeId> sources) {
+    FetchRequest request = requests.get(part);
+    if (request == null || request.priority == Priority.DEMANDED) {
+      return;
+    }
+    if (view.isPlacedHere(part)) {
+      if (request.priority != Priority.EXCUSED && !request.saidSlow) {
+        slowness.excusedBy(from, io.nanos());
+      }
+      request.priority = Priority.EXCUSED;
+      if (request.download != null) {
+        sources.forEach(request.download::offeredAt);
+      }
+    } else {
+      request.expire();
+    }
+  }
+
+  /** Such a request does not expire. */
+  boolean isExcused(Part part) {
+    FetchRequest request = requests.get(part);
+    return request != null && request.priority == Priority.EXCUSED;
+  }
+
+  Set<Long> excusedTables() {
+    return requests.keySet().stream()
+        .filter(this::isExcused)
+        .map(Part::table)
+        .collect(Collectors.toSet());
+  }
+
+  List<Part> heldAsStandIn() {
+    return standIns.held();
   }
 
   /** Makes available a file that the caller claimed and wrote. */
@@ -153,7 +209,9 @@ public final class PartFetcher {
   public boolean isStuck(Part part) {
     FetchRequest request = requests.get(part);
     return request != null
-        && (request.failure != null || (request.download != null && request.download.isStuck()));
+        && (request.failure != null
+            || request.priority == Priority.EXCUSED
+            || (request.download != null && request.download.isStuck()));
   }
 
   /** The tables of which some wanted part could not be written here, as for lack of room. */
@@ -186,6 +244,7 @@ public final class PartFetcher {
   public void advance() {
     endSurplusSearches();
     requests.values().removeIf(FetchRequest::advance);
+    standIns.retainPresentOr(requests.keySet());
     List.copyOf(wantedRuns).forEach(run -> renew(run, Priority.DEMANDED).startOrContinue());
     wantedRuns.clear();
   }
@@ -203,7 +262,7 @@ public final class PartFetcher {
         .skip(mostSearches / 2)
         .forEach(request -> {
           lost.add(request.part);
-          request.renewedNanos = io.nanos() - LEASE_NANOS - 1;
+          request.expire();
         });
   }
 
@@ -224,7 +283,13 @@ public final class PartFetcher {
     final Part part;
     final Protection protection;
 
-    /** Whether it is for a cold replica's new copy, and for no reader. Read by disk calls. */
+    /** Whether a reader or a publisher cannot do without it. */
+    boolean isNeeded;
+
+    /** If so, being excused from this part is no news of this node's speed. */
+    boolean saidSlow;
+
+    /** Whether it is only for a cold replica's or a stand-in's copy. Read by disk calls. */
     volatile boolean canWait;
 
     final Set<NodeId> offerers = new LinkedHashSet<>();
@@ -237,11 +302,32 @@ public final class PartFetcher {
     @Nullable String failure;
     long failedNanos;
     long renewedNanos;
+    long reportedNanos = io.nanos();
     boolean expired;
 
     FetchRequest(Part part) {
       this.part = part;
       protection = view.protection(part);
+    }
+
+    void expire() {
+      renewedNanos = io.nanos() - LEASE_NANOS - 1;
+    }
+
+    /** Unasked, since a question would wait behind a slow publisher's chunks. */
+    private void reportProgress() {
+      if (offerers.isEmpty() || io.nanos() - reportedNanos < REPORT_NANOS) {
+        return;
+      }
+      reportedNanos = io.nanos();
+      Manner fetching =
+          slowness.isEstablished(io.nanos()) ? Manner.DOWNLOADING_SLOWLY : Manner.DOWNLOADING;
+      saidSlow |= fetching == Manner.DOWNLOADING_SLOWLY;
+      StorageMessage report =
+          download == null
+              ? new StorageMessage.Fetching(part, 0, Manner.MAKING)
+              : new StorageMessage.Fetching(part, download.chunksWritten(), fetching);
+      offerers.forEach(node -> io.send(node, report));
     }
 
     /** Says whether the request is over. */
@@ -261,6 +347,13 @@ public final class PartFetcher {
       if (download != null && download.hasSource()) {
         lost.remove(part);
       }
+      if (priority != Priority.EXCUSED) {
+        reportProgress();
+      } else if (view.owns(view.partitionOf(part))) {
+        priority = Priority.REPAIR;
+      } else if (view.isPlacedHere(part)) {
+        renewedNanos = io.nanos();
+      }
       if (io.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
         if (download == null) {
           return true;
@@ -274,9 +367,11 @@ public final class PartFetcher {
     }
 
     void startOrContinue() {
-      canWait = priority == Priority.REPAIR && view.keepsCold(part);
+      canWait =
+          !isNeeded
+              && (view.keepsCold(part) || (priority == Priority.OFFERED && !view.keeps(part)));
       if (download != null) {
-        download.raisePriority(priority);
+        download.setPriority(priority);
       }
       if (local.mayClaim(part) && recipe != null) {
         makeOnceRunsAreHere(recipe);

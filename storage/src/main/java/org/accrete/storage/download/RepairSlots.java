@@ -17,7 +17,7 @@ final class RepairSlots {
 
   /** Requests the part, and says whether there is a slot for another. */
   boolean request(Part part) {
-    if (fetcher.wasJustDenied(part)) {
+    if (fetcher.wasJustDenied(part) || fetcher.isExcused(part)) {
       return true;
     }
     fetcher.repair(part);

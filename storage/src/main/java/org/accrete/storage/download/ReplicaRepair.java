@@ -4,20 +4,26 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.manifest.StandInReport;
 
 /**
  * Works out which committed parts this node should hold and does not, and requests a few of them at
  * a time. The newest tables go first, since a query may be waiting for its answer to be durable.
  */
 public final class ReplicaRepair {
+  /** Of a table with more missing parts, a report names only the partitions. */
+  private static final int MOST_LISTED = 256;
+
   private final ManifestView view;
   private final LocalParts local;
   private final PartFetcher fetcher;
@@ -72,9 +78,20 @@ public final class ReplicaRepair {
     }
   }
 
-  /** A peer has just stored the part, and takes this node for one of its cold replicas. */
-  public void announced(Part part) {
-    cold.announced(part);
+  public StandInReport standIns() {
+    Map<Long, List<Part>> lacked = new TreeMap<>();
+    for (long table : fetcher.excusedTables()) {
+      List<Part> parts =
+          Stream.concat(
+                  missingByTable.getOrDefault(table, Set.of()).stream(),
+                  cold.missing(table).stream())
+              .limit(MOST_LISTED + 1)
+              .toList();
+      if (!parts.isEmpty() && parts.size() <= MOST_LISTED) {
+        lacked.put(table, parts);
+      }
+    }
+    return new StandInReport(fetcher.heldAsStandIn(), lacked);
   }
 
   /**

@@ -25,6 +25,7 @@ public record ReplicaReport(
     Set<Integer> repairedPartitions,
     Set<Long> incompleteTables,
     Set<Long> fetchingCold,
+    StandInReport standIns,
     Set<Part> unavailable,
     List<Part> keptDead,
     DiskUsage disk) {}

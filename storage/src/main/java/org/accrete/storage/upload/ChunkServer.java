@@ -50,7 +50,7 @@ public final class ChunkServer {
   }
 
   public void asked(NodeId from, Part part) {
-    if (local.has(part) || !uploads.of(part).isEmpty()) {
+    if (local.has(part) || !uploads.of(part).stream().allMatch(PartUpload::hasEnded)) {
       boolean sending =
           Stream.concat(reading.stream(), waiting.stream())
               .anyMatch(each -> each.from().equals(from) && each.part().equals(part));

@@ -20,12 +20,21 @@ import org.accrete.storage.message.StorageIo;
  */
 public final class PartUploads {
   private static final int MAX_UNDER_WAY = 128;
+
+  /** Further uploads that lack only their cold copies are left to repair. */
+  private static final int MAX_ENDED = 1024;
+
   private static final int COPY_BYTES = 1 << 20;
 
   private final StorageIo io;
   private final PartFiles files;
   private final LocalParts local;
   private final PartFetcher fetcher;
+  private final LagDetector firstCopies = new LagDetector();
+
+  /** These have a choice of sources, so they cannot be compared with the first. */
+  private final LagDetector laterCopies = new LagDetector();
+
   private final List<PartUpload> underWay = new ArrayList<>();
 
   /** Bounded by the publishers' memory, which holds the bytes of each. */
@@ -52,18 +61,20 @@ public final class PartUploads {
 
   public void advance() {
     underWay.removeIf(this::advance);
-    while (underWay.size() < MAX_UNDER_WAY && !waiting.isEmpty()) {
+    List<PartUpload> ended = underWay.stream().filter(PartUpload::hasEnded).toList();
+    while (underWay.size() - ended.size() < MAX_UNDER_WAY && !waiting.isEmpty()) {
       PartUpload next = waiting.remove();
       if (!advance(next)) {
         underWay.add(next);
       }
     }
+    underWay.removeAll(ended.subList(0, Math.max(0, ended.size() - MAX_ENDED)));
   }
 
   /** Says whether the upload is over. */
   private boolean advance(PartUpload upload) {
-    boolean over = upload.advance(this::storeLocally);
-    if (over) {
+    boolean over = upload.advance(this::storeLocally, firstCopies, laterCopies);
+    if (upload.hasEnded()) {
       upload
           .takeFile()
           .ifPresent(

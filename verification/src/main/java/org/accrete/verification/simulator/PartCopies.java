@@ -34,6 +34,14 @@ public final class PartCopies {
     return count(part, machine -> machine.host);
   }
 
+  /** The live nodes that have a file of the part. */
+  public List<NodeId> nodes(Part part) {
+    return cluster.alive().stream()
+        .filter(machine -> has(machine, part))
+        .map(machine -> machine.id)
+        .toList();
+  }
+
   public long racks(Part part) {
     return count(part, machine -> machine.rack);
   }

@@ -24,6 +24,20 @@ final class MembershipFlaws {
               edit("ReplicationPolicy", "if (!state.isIrreplaceable(table)) {", "if (false) {"),
               edit("LastCopies", "workingState.put(new IrreplaceableTable(table));", "")),
           new Flaw(
+              "AN_EXCUSED_REPLICA_COUNTS_AS_A_COPY",
+              drill("STAND_INS_FOR_AN_ANSWER"),
+              edit(
+                  "ReplicaTracker",
+                  "&& report.standIns().mayLack(part)",
+                  "&& !report.standIns().concerns(part.table())")),
+          new Flaw(
+              "ONE_STAND_IN_COUNTS_TWICE",
+              Catcher.test("StandInCountingTest", "oneStandInCountsForOneReplica"),
+              edit(
+                  "ReplicaTracker",
+                  "if (standIns.isEmpty()) {",
+                  "if (!standIns.isEmpty()) { return false; } else if (true) {")),
+          new Flaw(
               "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
               drill("FAULT_IN_A_CLUSTERED_LOAD"),
               edit("StagedBlocks", "if (givenUp.containsAll(nodes)) {", "if (false) {")),

@@ -23,6 +23,18 @@ final class StorageFlaws {
               "DAMAGED_BLOCKS_ARE_READ",
               transcript("input-damaged-while-it-is-read"),
               edit("LineReader", "throw new CorruptBlock(part, firstLine * LINE_BYTES);", "")),
+          new Flaw(
+              "A_STAND_INS_COPY_GOES_TOO_SOON",
+              drill("STAND_INS_FOR_AN_ANSWER"),
+              edit("ReplicaGc", "confirmers.containsAll(replicas)", "confirmers.size() > 1")),
+          new Flaw(
+              "STAND_INS_IGNORE_RACKS",
+              drill("STAND_INS_FOR_AN_ANSWER"),
+              edit("StandInChooser", "!sharesLabel(racks, node, others)", "true")),
+          new Flaw(
+              "NOBODY_LAGS",
+              drill("STAND_INS_FOR_A_LOAD"),
+              edit("PartUpload", "|| !replica.lags", "|| true")),
           // This one was made.
           new Flaw(
               "DAMAGED_SPILLS_ARE_READ",
