@@ -77,6 +77,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](decisions/placement.md) | How many partitions, and where their backups go |
 | [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
 | [storage](decisions/storage.md) | Keeping every part on two hosts |
 | [checksums](decisions/checksums.md) | Verifying what each query reads, block by block |

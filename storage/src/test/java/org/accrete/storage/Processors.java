@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.ToDoubleFunction;
 import org.accrete.core.env.NodeId;
 import org.accrete.storage.message.StorageFrame;
@@ -27,7 +28,7 @@ final class Processors {
   private record Task(long nanos, Runnable next) {}
 
   private final StorageCluster cluster;
-  private final Map<NodeId, LinkedHashMap<String, Queue<Task>>> queues = new HashMap<>();
+  private final Map<NodeId, SequencedMap<String, Queue<Task>>> queues = new HashMap<>();
 
   Processors(StorageCluster cluster) {
     this.cluster = cluster;
@@ -44,7 +45,7 @@ final class Processors {
   }
 
   void spend(NodeId node, String purpose, long nanos, Runnable next) {
-    LinkedHashMap<String, Queue<Task>> own =
+    SequencedMap<String, Queue<Task>> own =
         queues.computeIfAbsent(node, _ -> new LinkedHashMap<>());
     boolean wasIdle = own.isEmpty();
     own.computeIfAbsent(purpose, _ -> new ArrayDeque<>()).add(new Task(nanos, next));
@@ -53,7 +54,7 @@ final class Processors {
     }
   }
 
-  private void serve(NodeId node, LinkedHashMap<String, Queue<Task>> own) {
+  private void serve(NodeId node, SequencedMap<String, Queue<Task>> own) {
     double now = speed.applyAsDouble(node);
     if (now == 0) {
       cluster.after(10 * CHUNK_NANOS, () -> serve(node, own));
