@@ -38,6 +38,7 @@ nav:
       - docs/operations/security.md
       - docs/operations/sharing.md
       - docs/operations/monitoring.md
+      - docs/operations/loads.md
       - docs/operations/profiling.md
       - docs/operations/repair.md
       - docs/operations/backup.md

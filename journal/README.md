@@ -130,6 +130,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [check of the safe defaults](runs/check-of-the-safe-defaults.md) | Identities, versions and three copies under faults, and whether the changed tests are as strict |
 | [outside checks](runs/outside-checks.md), [and on one machine](runs/checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](decisions/workloads.md) | Synthetic data, and the opponents that run on it |
+| [visible loads](decisions/visible-loads.md) | Who knows a load's progress, where its times are kept, and why watching must not keep it alive |
 | [counting resources](decisions/counting-resources.md) | Network, disk, processor and hops for each stage and load, and the test that holds them |
 | [realistic workloads](decisions/realistic-workloads.md) | A universe with a real run's statistics, a graph with many routes, and the baseline on them |
 | [raw output](decisions/raw-output.md) | Reading what simulation codes write, and what the library checks of its data |

@@ -88,6 +88,15 @@ class Cluster:
     def datasets(self):
         return self._connection.json("GET", "datasets")["datasets"]
 
+    def loads(self) -> list[dict]:
+        """Everyone's running loads and the latest committed ones, newest first."""
+        return self._connection.json("GET", "loads")["loads"]
+
+    def load_profile(self, load: str, node: "str | None" = None) -> "dict | None":
+        """As `Query.time_profile`, for the load with this `id`."""
+        target = path("loads", load, "profile", **({} if node is None else {"node": node}))
+        return self._connection.json("GET", target, costly=True).get("time")
+
     def dataset(self, name: str, *others: str) -> Dataset:
         """Answers the daily questions about a data set, or several together, with no Datalog."""
         return Dataset(self._connection, self.submit, [name, *others])

@@ -1,15 +1,18 @@
 """Loads that go through the HTTP API: begin, store in parallel at many nodes, commit."""
 
 import contextlib
+import threading
+import time
 import uuid
 import warnings
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .connection import change, path
+from .connection import Connection, change, path
 from .errors import AccreteError, Conflict
 
 _THREADS = 8
+_SECONDS_BETWEEN_REPORTS = 1
 
 
 def in_parallel(work, items):
@@ -19,6 +22,28 @@ def in_parallel(work, items):
         yield from pool.map(work, range(len(items)), items)
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
+
+
+class _StoredFraction:
+    """Tells the cluster how much of a load is stored. The load does not wait for that."""
+
+    def __init__(self, connection: Connection, load: str) -> None:
+        self._connection = connection
+        self._target = path("loads", load, "progress")
+        self._told = time.monotonic()
+        self._telling = threading.Thread()
+
+    def update(self, fraction: float) -> None:
+        now = time.monotonic()
+        if now - self._told >= _SECONDS_BETWEEN_REPORTS and not self._telling.is_alive():
+            self._told = now
+            self._telling = threading.Thread(target=self._tell, args=[fraction], daemon=True)
+            self._telling.start()
+
+    def _tell(self, fraction: float) -> None:
+        # If it matters, the load's own requests meet the same.
+        with contextlib.suppress(AccreteError):
+            self._connection.json("POST", self._target, {"stored": fraction}, costly=True)
 
 
 class Loader:
@@ -81,11 +106,13 @@ class Loader:
     def _finish(self, load: str, pieces: list, store: "Callable | None") -> dict:
         blocks = rows = 0
         by_split = {}
+        stored = _StoredFraction(self._connection, load)
         try:
             receipts = in_parallel(lambda turn, piece: store(load, turn, piece), pieces)
             for done, receipt in enumerate(receipts, 1):
                 blocks += receipt["blocks"]
                 rows += receipt["rows"]
+                stored.update(done / len(pieces))
                 self._bar.show(done / len(pieces), f"{self._dataset}: {rows:,} rows stored")
                 for split in [receipt.get("split"), *receipt.get("further_splits", [])]:
                     by_split[split] = pieces[done - 1]
@@ -96,12 +123,16 @@ class Loader:
             with contextlib.suppress(AccreteError):
                 self._connection.call("DELETE", change("loads", load))
             raise
-        return self._post(change("loads", load, "commit"), {"blocks": blocks})
+        loaded = self._post(change("loads", load, "commit"), {"blocks": blocks})
+        self._bar.show(1, f"{self._dataset}: {rows:,} rows stored")
+        return loaded
 
     def _lost_while_clustering(self, load: str, blocks: int) -> Iterator[list[str]]:
         """Yields the splits that a lost node took with it, until the rows are clustered."""
         close = path("loads", load, "close")
         while not (status := self._post(close, {"blocks": blocks}))["ended"]:
+            done = status["progress"]
+            self._bar.show(done, f"{self._dataset}: {'clustering' if done < 1 else 'copying'}")
             yield status["lost_splits"]
 
     def _post(self, target, body, turn=0):

@@ -7,6 +7,7 @@ import { notePosition, positionHeader } from "./position.js";
 import { forgetToken, storedToken, storeToken } from "./stored-token.js";
 
 export const UNAUTHENTICATED = 401;
+export const NOT_FOUND = 404;
 export const UNAVAILABLE = 503;
 
 const NOT_A_NODE = "the answer is not from a node of this cluster";

@@ -1,8 +1,9 @@
 // One data set: each relation's columns and rows.
 
-import { get, getRows } from "./api.js";
+import { get, getRows, NOT_FOUND } from "./api.js";
 import { button, h, patch } from "./dom.js";
 import { draft, NO_INPUTS } from "./editor/draft.js";
+import { isRunning, loadNotice } from "./loads.js";
 import { rowBrowsers } from "./rows.js";
 import { bytes, several } from "./units.js";
 
@@ -18,6 +19,7 @@ const stateOf = ({ name, version, stale_reason: why }) => JSON.stringify([name, 
 
 export function datasetPage(name) {
   const [summary, errors, relations] = [h("div.quiet"), h("div"), h("div")];
+  const loading = h("div");
   const address = `datasets/${encodeURIComponent(name)}`;
   /** By all that a card shows, so that an unchanged relation keeps its page and its order. */
   let cards = new Map();
@@ -60,7 +62,18 @@ export function datasetPage(name) {
   }
 
   async function refresh() {
-    const dataset = await get(address);
+    // In this order, so that a first load that is committed in between is not missed by both.
+    const loads = (await get(`loads?dataset=${encodeURIComponent(name)}`)).loads.filter(isRunning);
+    patch(loading, loads.map(loadNotice));
+    const dataset = await get(address).catch((error) => {
+      if (error.status !== NOT_FOUND || !loads.length) throw error;
+    });
+    query.hidden = !dataset;
+    if (!dataset) {
+      patch(summary);
+      patch(relations);
+      return;
+    }
     patch(
       summary,
       `Data set of ${dataset.owner} · ${several(dataset.relations.length, "relation")}`,
@@ -75,5 +88,5 @@ export function datasetPage(name) {
   }
 
   const heading = h("div.row.heading", h("div.grow", h("h1", name), summary), query);
-  return { title: name, element: h("div", heading, errors, relations), refresh };
+  return { title: name, element: h("div", heading, errors, loading, relations), refresh };
 }

@@ -71,6 +71,10 @@ export function badge(state, text = state) {
   return h("span", { class: `badge ${state}` }, text);
 }
 
+export function figure(label, value) {
+  return h("div", h("strong", value), h("span.quiet", label));
+}
+
 export function bar(fraction) {
   return h("span.bar", h("span", { style: `width: ${(100 * fraction).toFixed(1)}%` }));
 }

@@ -6,6 +6,7 @@ import { datasetPage } from "./dataset.js";
 import { badge, fitTables, patch } from "./dom.js";
 import { draft } from "./editor/draft.js";
 import { editorPage } from "./editor/page.js";
+import { loadPage } from "./loads.js";
 import { health, overviewPage } from "./overview.js";
 import { unlock } from "./private-storage.js";
 import { queryPage } from "./query/page.js";
@@ -35,10 +36,12 @@ async function route() {
   }
   if (token.get()) await unlock(token.get());
   const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
+  const [, load] = location.hash.match(/^#\/loads\/(\d+)$/) ?? [];
   const [, dataset] = location.hash.match(/^#\/datasets\/([\w.@-]+)$/) ?? [];
   if (!token.get()) show(signInPage(route, complaint));
   else if (complaint) show(unusableLinkPage(route, leave, complaint));
   else if (dataset) show(datasetPage(dataset));
+  else if (load) show(loadPage(load));
   else if (query) show(queryPage(query));
   else show(location.hash === "#/editor" ? editorPage() : overviewPage());
 }

@@ -212,6 +212,14 @@ paths:
         default: *problem
 
   /api/v1/loads:
+    get:
+      summary: Everyone's running loads, and the 50 latest that were committed in the last 30 minutes, newest first
+      parameters: [{name: dataset, in: query, description: Only the loads of this data set, schema: *string}]
+      responses:
+        "200":
+          description: The loads
+          content: {application/json: {schema: {type: object, properties: {loads: {type: array, items: {$ref: "#/components/schemas/Load"}}}}}}
+        default: *problem
     post:
       summary: Begin a load, of which nothing shows until it is committed
       parameters: *conditional
@@ -233,11 +241,9 @@ paths:
   /api/v1/loads/{load}:
     parameters: [&load {name: load, in: path, required: true, schema: *string}]
     get:
-      summary: What a load has cost, for 30 minutes after its commit
+      summary: How a load is doing and what it has cost, until 30 minutes after its commit
       responses:
-        "200":
-          description: The counts so far. They are `complete` once its last copy exists, or a later load is committed.
-          content: {application/json: {schema: {type: object, properties: {complete: *boolean, network_bytes: *integer, disk_bytes: *integer, cpu_seconds: *number}}}}
+        "200": {description: The load, content: {application/json: {schema: {$ref: "#/components/schemas/Load"}}}}
         default: *problem
     delete:
       summary: Abandon a load
@@ -260,6 +266,12 @@ paths:
       summary: Have this node read or generate one task's rows, and store them
       requestBody: {content: {application/json: {schema: &task {type: object, required: [task], properties: {task: *string}}}}}
       responses: *receipt
+  /api/v1/loads/{load}/progress:
+    parameters: [*load]
+    post:
+      summary: Say how much of the load is stored, for those who watch it. A load works without this.
+      requestBody: {content: {application/json: {schema: {type: object, required: [stored], properties: {stored: {type: number, minimum: 0, maximum: 1}}}}}}
+      responses: *done
   /api/v1/loads/{load}/commit:
     parameters: [*load]
     post:
@@ -653,6 +665,16 @@ paths:
             application/octet-stream: {}
         default: *problem
 
+  /api/v1/loads/{load}/profile:
+    parameters: [*load]
+    get:
+      summary: Where each machine's time went in a load
+      parameters: *timeParameters
+      responses:
+        "200":
+          description: The profile so far
+          content: {application/json: {schema: {type: object, properties: {load: {$ref: "#/components/schemas/Load"}, time: {$ref: "#/components/schemas/TimeProfile"}}}}}
+        default: *problem
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -719,6 +741,24 @@ components:
               slices: {type: array, items: {type: array, items: *integer}, description: "Six percentages each, in the order of `shares`"}
         unrecorded: {type: array, items: *string, description: "Nodes that did not answer, or have no record of that time"}
         shared: {type: number, description: "The fraction of the time in which other stages or loads ran too, and are included"}
+    Load:
+      type: object
+      properties:
+        id: *string
+        dataset: *string
+        owner: *string
+        phase: {enum: [storing, clustering, copying, committed]}
+        progress: {type: [number, "null"], description: "How much of the phase is done, from 0 to 1. While it stores blocks, this is what its client has reported."}
+        reason: {type: [string, "null"], description: Why it may be making no progress}
+        seconds: {type: number, description: "Since it began, and until its commit"}
+        rows: {type: integer, description: "Those stored so far, with any duplicates"}
+        phases: {type: array, items: {type: object, properties: {title: *string, at_seconds: *number, seconds: *number}}}
+        recoveries: {type: array, description: The first 32 faults that it lived through, items: {type: object, properties: {cause: *string, at_seconds: *number}}}
+        remade_blocks: {type: integer, description: "How many were made again, because their nodes were lost or lagged"}
+        complete: {type: boolean, description: "The next three are final once its last copy exists, or a later load is committed"}
+        network_bytes: *integer
+        disk_bytes: *integer
+        cpu_seconds: *number
     Diagnostic:
       type: object
       properties: {file: *string, line: *integer, column: *integer, length: *integer, message: *string, remedy: *string, text: *string}

@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 import { declaration } from "./dataset.js";
 import { badge, button, card, h, patch, table } from "./dom.js";
+import { isRunning, loadTable } from "./loads.js";
 import { bytes, count, exact, hasEnded, seconds, several } from "./units.js";
 
 const PAST_QUERIES_SHOWN = 25;
@@ -11,7 +12,7 @@ const PAST_QUERIES_SHOWN = 25;
 const LISTING_MILLIS = 1500;
 
 export function overviewPage() {
-  const nodes = h("div");
+  const [nodes, loading] = [h("div"), h("div.loads")];
   const [waiting, ended, sets] = [h("div.queue"), h("div.ended"), h("div")];
   let listedAt = -Infinity;
   let members = [];
@@ -52,17 +53,21 @@ export function overviewPage() {
       ),
     );
     if (performance.now() - listedAt < LISTING_MILLIS) return;
-    const [{ queries }, { datasets }] = await Promise.all([get("queries"), get("datasets")]);
+    const [{ queries }, { datasets }, { loads }] = await Promise.all(
+      ["queries", "datasets", "loads"].map((listing) => get(listing)),
+    );
     listedAt = performance.now();
     const queue = queries.filter((query) => !hasEnded(query)).reverse();
     past = queries.filter(hasEnded);
-    patch(waiting, queryTable(queue, "Nothing is running or waiting."));
+    patch(loading, loads.length > 0 && card("Loads", loadTable(loads)));
+    const none = loads.some(isRunning) ? "No query" : "Nothing";
+    patch(waiting, queryTable(queue, `${none} is running or waiting.`));
     listPast();
     patch(sets, datasetTable(datasets));
   }
 
   const cards = [card("Queue", waiting), card("Ended lately", ended, more), card("Data sets", sets)];
-  return { title: "Cluster", element: h("div", nodes, cards), refresh, unanswered };
+  return { title: "Cluster", element: h("div", nodes, loading, cards), refresh, unanswered };
 }
 
 export function health(cluster) {

@@ -1,7 +1,7 @@
 // One query, live.
 
 import { get, newRequestId, post } from "../api.js";
-import { badge, button, card, h, patch } from "../dom.js";
+import { badge, button, card, figure, h, patch } from "../dom.js";
 import { copyQuery, draft } from "../editor/draft.js";
 import { bytes, count, hasEnded, seconds } from "../units.js";
 import { inputs } from "./inputs.js";
@@ -102,7 +102,6 @@ function saving({ state, save }, dataset) {
 }
 
 function figures(query) {
-  const figure = (label, value) => h("div", h("strong", value), h("span.quiet", label));
   return h(
     "div.figures",
     figure("since submission", seconds(query.seconds)),

@@ -17,7 +17,7 @@ import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ClusterStatus.Member;
-import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.LoadInfo;
 import org.accrete.client.api.QueryStatus;
 
 /** The cluster being timed. */
@@ -144,8 +144,8 @@ public final class BenchmarkCluster {
   }
 
   /** What a load cost, with all its copies. */
-  LoadApi.Status awaitCost(String load) throws InterruptedException {
-    LoadApi.Status status = client.loadStatus(load);
+  LoadInfo awaitCost(String load) throws InterruptedException {
+    LoadInfo status = client.loadStatus(load);
     for (; !status.complete(); status = client.loadStatus(load)) {
       Thread.sleep(BETWEEN_LOOKS);
       awaitHealth();

@@ -1,6 +1,6 @@
 package org.accrete.benchmarks;
 
-import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.LoadInfo;
 import org.accrete.client.api.QueryStatus;
 
 /**
@@ -9,7 +9,7 @@ import org.accrete.client.api.QueryStatus;
  * @param hops of all the query's stages, and not for each row
  */
 record RowCost(double cpuNanos, double networkBytes, double diskBytes, int hops) {
-  static RowCost of(LoadApi.Status load, long rows) {
+  static RowCost of(LoadInfo load, long rows) {
     return new RowCost(
         1e9 * load.cpuSeconds() / rows,
         (double) load.networkBytes() / rows,

@@ -21,6 +21,7 @@ import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
 import org.accrete.cli.command.data.InspectCommand;
 import org.accrete.cli.command.data.LoadCommand;
+import org.accrete.cli.command.data.LoadsCommand;
 import org.accrete.cli.command.data.RefreshCommand;
 import org.accrete.cli.command.data.RestoreCommand;
 import org.accrete.cli.command.data.TagCommand;
@@ -59,6 +60,7 @@ final class Commands {
           InspectCommand.class,
           LoadCommand.class,
           GenerateCommand.class,
+          LoadsCommand.class,
           DatasetsCommand.class,
           DescribeCommand.class,
           TagCommand.class,

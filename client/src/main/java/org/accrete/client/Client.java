@@ -14,7 +14,7 @@ import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetDescription;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
-import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.LoadInfo;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Provenance;
 import org.accrete.client.api.QueryLimits;
@@ -130,9 +130,19 @@ public final class Client {
         .dropSnapshots(snapshots);
   }
 
-  /** What a load has cost, by the id in the answer to its commit. */
-  public LoadApi.Status loadStatus(String load) {
-    return connection.call(ApiRequest.get("loads/" + escape(load)), LoadApi.Status.class);
+  /** Everyone's running loads and the latest committed ones, newest first. */
+  public List<LoadInfo> loads() {
+    return connection.call(ApiRequest.get("loads"), LoadInfo.Listing.class).loads();
+  }
+
+  /** The id is in that list, and in the answer to the load's commit. */
+  public LoadInfo loadStatus(String load) {
+    return connection.call(ApiRequest.get("loads/" + escape(load)), LoadInfo.class);
+  }
+
+  /** Where the machines' time went in a load, or that of one node if that is given. */
+  public LoadInfo.Profile loadProfile(String load, Optional<String> node) {
+    return profile("loads/" + escape(load), node, LoadInfo.Profile.class);
   }
 
   /** Has the nodes write a data set to a new folder that they share. */
@@ -320,8 +330,12 @@ public final class Client {
 
   /** The same, with the time of one node only if that is given. */
   public QueryProfile profile(String query, Optional<String> node) {
-    String target = path(query) + "/profile" + node.map(name -> "?node=" + escape(name)).orElse("");
-    return connection.call(ApiRequest.get(target).asCostly(), QueryProfile.class);
+    return profile(path(query), node, QueryProfile.class);
+  }
+
+  private <T> T profile(String work, Optional<String> node, Class<T> type) {
+    String target = work + "/profile" + node.map(name -> "?node=" + escape(name)).orElse("");
+    return connection.call(ApiRequest.get(target).asCostly(), type);
   }
 
   /** Deletes an ended query, with its answer. */

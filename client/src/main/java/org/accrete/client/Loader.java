@@ -289,6 +289,7 @@ public final class Loader {
     int total = groups.stream().mapToInt(Jobs::count).sum();
     AtomicInteger done = new AtomicInteger();
     AtomicBoolean failed = new AtomicBoolean();
+    StoredFraction stored = new StoredFraction(connection, load);
     ParallelJobs.forEach(
         groups.size(),
         groups.size(),
@@ -301,7 +302,9 @@ public final class Loader {
                 number -> {
                   if (!failed.get()) {
                     runJob(load, jobs.job(), number);
-                    progress.update(rows.get(), (double) done.incrementAndGet() / total);
+                    double fraction = (double) done.incrementAndGet() / total;
+                    stored.update(fraction);
+                    progress.update(rows.get(), fraction);
                   }
                 });
           } catch (RuntimeException failure) {
@@ -338,6 +341,7 @@ public final class Loader {
         ApiRequest.post(load + "/close", new LoadApi.Commit(blocks.get())).asCostly();
     LoadApi.Clustering status = connection.call(close, LoadApi.Clustering.class);
     while (!status.ended()) {
+      Optional.ofNullable(status.progress()).ifPresent(progress::clustered);
       replaceLost.accept(status);
       status = connection.call(close, LoadApi.Clustering.class);
     }

@@ -7,4 +7,7 @@ public interface ProgressListener {
 
   /** The rows moved so far, and the fraction of the whole that is done. */
   void update(long rows, double fraction);
+
+  /** A load has stored its rows, and has clustered this fraction. At 1 it waits for copies. */
+  default void clustered(double fraction) {}
 }

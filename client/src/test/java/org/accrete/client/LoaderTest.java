@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.client.api.ClusterStatus;
@@ -127,10 +129,45 @@ class LoaderTest {
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());
   }
 
+  @Test
+  void theListenerHearsHowFarTheClusteringIs() {
+    Iterator<Double> fractions = List.of(0.25, 1.0).iterator();
+    FakeNodes.Behaviour node =
+        FakeNodes.healthy(request -> {
+          if (request.target().endsWith("/sources/files")) {
+            return HttpReply.json(new LoadApi.Source(List.of(), List.of(), List.of()));
+          } else if (!request.target().endsWith("/close")) {
+            return HttpReply.json(new LoadApi("1"));
+          }
+          return fractions.hasNext()
+              ? HttpReply.json(
+                  new LoadApi.Clustering(false, List.of(), null, null, fractions.next()))
+              : FakeNodes.refusal(ErrorResponse.Kind.FAILED, "full");
+        });
+    List<Double> heard = new ArrayList<>();
+    ProgressListener listener =
+        new ProgressListener() {
+          @Override
+          public void update(long rows, double fraction) {}
+
+          @Override
+          public void clustered(double fraction) {
+            heard.add(fraction);
+          }
+        };
+    FakeNodes nodes = new FakeNodes().with("one", node);
+    assertThrows(ClusterError.class, () -> read(nodes, listener));
+    assertEquals(List.of(0.25, 1.0), heard);
+  }
+
   private static void read(FakeNodes nodes) {
+    read(nodes, ProgressListener.NONE);
+  }
+
+  private static void read(FakeNodes nodes, ProgressListener listener) {
     nodes
         .client(Duration.ofMinutes(1))
-        .load("sky", false, (_, _) -> {})
+        .load("sky", false, listener)
         .readOnNodes(new LoadApi.ServerFiles(new ProgramText("r.dl", ""), "/data"), _ -> {});
   }
 

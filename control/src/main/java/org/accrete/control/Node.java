@@ -232,7 +232,8 @@ public final class Node implements Network.Receiver {
                 engine.memory(),
                 heap,
                 storage,
-                meter),
+                meter,
+                time),
             leaderClient::ask,
             mailbox);
     BlockUploader uploader = new BlockUploader(leaderClient, scheduler, memory, storage, meter);

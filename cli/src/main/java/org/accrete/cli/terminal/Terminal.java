@@ -94,8 +94,19 @@ public final class Terminal {
 
   /** Shows the progress of something that moves rows. */
   public ProgressListener progressListener(String activity) {
-    return (rows, fraction) ->
+    return new ProgressListener() {
+      @Override
+      public void update(long rows, double fraction) {
         progress(activity + ": " + (int) (100 * fraction) + "%, " + Units.count(rows) + " rows");
+      }
+
+      @Override
+      public void clustered(double fraction) {
+        progress(
+            activity
+                + (fraction < 1 ? ": clustering, " + (int) (100 * fraction) + "%" : ": copying"));
+      }
+    };
   }
 
   public synchronized void eraseProgress() {

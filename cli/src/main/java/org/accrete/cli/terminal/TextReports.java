@@ -195,7 +195,7 @@ public final class TextReports {
         requireNonNull(loaded.networkBytes()));
   }
 
-  private static String cost(double cpuSeconds, long diskBytes, long networkBytes) {
+  static String cost(double cpuSeconds, long diskBytes, long networkBytes) {
     return "%s of CPU, %s written, %s sent"
         .formatted(Units.seconds(cpuSeconds), Units.bytes(diskBytes), Units.bytes(networkBytes));
   }

@@ -73,14 +73,16 @@ public record LoadApi(String id) {
    * @param lostBlocks what {@code lostSplits} says, for a client that has sent the blocks itself:
    *     their numbers, by relation
    * @param slowSplits those whose nodes lag, and which are worth running again on any other
+   * @param progress from 0 to 1, after which only copies are awaited
    */
   public record Clustering(
       boolean ended,
       List<String> lostSplits,
       @Nullable Map<String, List<Integer>> lostBlocks,
-      @Nullable List<String> slowSplits) {
+      @Nullable List<String> slowSplits,
+      @Nullable Double progress) {
     public Clustering(boolean ended, List<String> lostSplits) {
-      this(ended, lostSplits, null, null);
+      this(ended, lostSplits, null, null, null);
     }
 
     /** Of all relations together. */
@@ -91,13 +93,8 @@ public record LoadApi(String id) {
     }
   }
 
-  /**
-   * {@code GET /api/v1/loads/ID}: what the load has cost.
-   *
-   * @param complete whether the counts are final: its last copy exists, or a later load is
-   *     committed
-   */
-  public record Status(boolean complete, long networkBytes, long diskBytes, double cpuSeconds) {}
+  /** {@code POST /api/v1/loads/ID/progress}: how much the client has had stored, from 0 to 1. */
+  public record Progress(double stored) {}
 
   /** {@code POST /api/v1/loads/ID/commit}, with the sum of the receipts' blocks. */
   public record Commit(long blocks) {}

@@ -86,7 +86,14 @@ public interface ClusterService {
    */
   CompletableFuture<ClusteringStatus> closeLoad(Caller caller, long load, long blocks);
 
+  /** Of anyone's load. Only its owner is told why one has failed. */
   CompletableFuture<LoadStatus> loadStatus(Caller caller, long load);
+
+  /** The running loads and the latest committed ones, oldest first. */
+  CompletableFuture<List<LoadStatus>> loads(Optional<String> dataset, LongConsumer reserve);
+
+  /** Says how much of a load has been stored, from 0 to 1, for those who watch it. */
+  CompletableFuture<Void> noteStored(Caller caller, long load, double done);
 
   CompletableFuture<Void> abortLoad(Caller caller, long load);
 

@@ -263,6 +263,11 @@ final class LoadBlocks {
     throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");
   }
 
+  /** Those of an open load so far. */
+  long rows(LoadEntry load) {
+    return load.tables().stream().mapToLong(table -> loadingTable(table).statistics().rows()).sum();
+  }
+
   void forget(LoadEntry load) {
     for (long table : load.tables()) {
       loadingTables.remove(table);

@@ -260,7 +260,27 @@ record LoadClustering(
                     && !isRewriting(load))
                 || hasLostBothCopies(load),
             lost,
-            slow));
+            slow,
+            done(load)));
+  }
+
+  /** How much of the clustering is done, from 0 to 1. Relations count by their rows. */
+  double done(LoadEntry load) {
+    double done = 0;
+    double all = 0;
+    for (PassEntry pass : passesOf(load).toList()) {
+      double weight = 1.0 + workingState.state().rows(pass.inputs());
+      done += weight * passes.done(pass);
+      all += weight;
+    }
+    return all > 0 ? done / all : load.phase() == LoadEntry.Phase.OPEN ? 0 : 1;
+  }
+
+  int lostBlocks(LoadEntry load) {
+    return passesOf(load)
+        .filter(PassEntry::isRunning)
+        .mapToInt(pass -> passes.staged().wanted(pass.inputs().getFirst()).lost().size())
+        .sum();
   }
 
   /**

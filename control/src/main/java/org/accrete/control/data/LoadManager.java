@@ -43,7 +43,7 @@ public final class LoadManager {
   private static final long POLL_MILLIS = 1000;
 
   /** A client that is there asks every second. */
-  private static final long SILENCE_MILLIS = 60_000;
+  static final long SILENCE_MILLIS = 60_000;
 
   /** By then the nodes have deleted the files of a clustering that failed. */
   private static final long DELETION_MILLIS = 4_000;
@@ -60,6 +60,8 @@ public final class LoadManager {
   private final LoadUsage usage;
   private final LoadRegistry registry;
   private final LoadBlocks blocks;
+  private final LoadHistories histories;
+  private final LoadListing listing;
   private final Map<Long, Long> fellBackAtMillis = new HashMap<>();
 
   public LoadManager(
@@ -88,6 +90,8 @@ public final class LoadManager {
             thresholds);
     registry = new LoadRegistry(workingState);
     blocks = new LoadBlocks(workingState, datasets, registry, passes.staged());
+    histories = new LoadHistories(workingState, clustering, passes.staged());
+    listing = new LoadListing(workingState, registry, histories, blocks, clustering, usage);
   }
 
   /** Begins a load that takes the place of the snapshots or relations that it brings. */
@@ -198,8 +202,12 @@ public final class LoadManager {
     return ended.within(workingState, POLL_MILLIS, () -> clustering.status(registry.find(id)));
   }
 
-  public LoadStatus status(Caller caller, long id) {
-    return usage.status(registry.owned(caller, id));
+  public LoadListing listing() {
+    return listing;
+  }
+
+  public void recordRecovery(String cause, long atMillis) {
+    histories.recordRecovery(cause, atMillis);
   }
 
   public void report(FileReport report) {
@@ -219,6 +227,7 @@ public final class LoadManager {
   public void step() {
     blocks.step();
     usage.step();
+    histories.step();
     state
         .all(LoadEntry.class)
         .forEach(load ->
@@ -292,6 +301,7 @@ public final class LoadManager {
         return Optional.of(new LeaderReply.Refused(refusal.kind(), refusal.getMessage()));
       }
       recipes.discard(load);
+      histories.commit(load);
       usage.commit(load);
       clustering.end(load);
     }
@@ -299,7 +309,7 @@ public final class LoadManager {
         state
             .find(DatasetEntry.class, request.dataset())
             .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
-    LoadStatus cost = usage.status(registry.find(load.id()));
+    LoadStatus cost = listing.status(registry.find(load.id()));
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset).afterLoad(cost))));
   }
 
@@ -373,6 +383,8 @@ public final class LoadManager {
     clustering.end(load);
     blocks.forget(load);
     usage.forget(load);
+    histories.forget(load);
+    listing.forget(load);
     fellBackAtMillis.remove(load.id());
     registry.remove(load);
   }

@@ -57,28 +57,35 @@ final class LoadRegistry {
   }
 
   LoadEntry owned(Caller caller, long id) {
+    caller.mustOwn(watched(caller, id).caller().analyst(), "load " + id);
+    return find(id);
+  }
+
+  /** Anyone's load, which stays as idle as it was. */
+  LoadEntry watched(Caller caller, long id) {
     Optional<RequestReceipt.Reason> failure =
         state.find(RequestReceipt.class, failureOf(caller, id)).flatMap(RequestReceipt::refusal);
     if (failure.isPresent()) {
       throw failure.get().toRefusal();
     }
-    LoadEntry load = find(id);
-    caller.mustOwn(load.caller().analyst(), "load " + id);
-    return load;
+    return stored(id);
   }
 
   LoadEntry find(long id) {
-    LoadEntry load =
-        state
-            .find(LoadEntry.class, id)
-            .orElseThrow(() ->
-                Refusal.notFound(
-                    "load "
-                        + id
-                        + " has failed, was aborted or left idle, or was committed over 30 minutes"
-                        + " ago; start it again unless the data set has its rows"));
+    LoadEntry load = stored(id);
     touchedAtMillis.put(id, workingState.millis());
     return load;
+  }
+
+  private LoadEntry stored(long id) {
+    return state
+        .find(LoadEntry.class, id)
+        .orElseThrow(() ->
+            Refusal.notFound(
+                "load "
+                    + id
+                    + " has failed, was aborted or left idle, or was committed over 30 minutes"
+                    + " ago; start it again unless the data set has its rows"));
   }
 
   boolean isForgotten(Caller caller, long id) {

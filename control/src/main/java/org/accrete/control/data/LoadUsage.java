@@ -3,7 +3,6 @@ package org.accrete.control.data;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.control.api.LoadStatus;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.FileReport;
@@ -45,16 +44,16 @@ final class LoadUsage {
         });
   }
 
-  LoadStatus status(LoadEntry load) {
+  ResourceUsage resources(LoadEntry load) {
     ResourceUsage sum =
         reported.getOrDefault(load.id(), Map.of()).values().stream()
             .reduce(ResourceUsage.NONE, ResourceUsage::plus);
-    return new LoadStatus(load.id(), !load.isCounted(), sum.max(load.resources()));
+    return sum.max(load.resources());
   }
 
   void commit(LoadEntry load) {
     copying().forEach(this::finish);
-    workingState.put(load.committed(status(load).resources(), true));
+    workingState.put(load.committed(resources(load), true));
 
     lookAtMillis = workingState.millis() + MILLIS_BETWEEN_LOOKS;
   }
@@ -71,7 +70,7 @@ final class LoadUsage {
   }
 
   private void finish(LoadEntry load) {
-    workingState.put(load.committed(status(load).resources(), false));
+    workingState.put(load.committed(resources(load), false));
     forget(load);
   }
 

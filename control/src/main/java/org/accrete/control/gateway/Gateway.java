@@ -208,6 +208,23 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<List<LoadStatus>> loads(Optional<String> dataset, LongConsumer reserve) {
+    PagedListing.Pages<LoadStatus> pages =
+        (last, mostBytes) ->
+            ask(
+                new LeaderRequest.ListLoads(
+                    dataset, last.map(LoadStatus::id).orElse(-1L), mostBytes),
+                LeaderReply.Loads.class,
+                reply -> new Page<>(reply.statuses(), reply.nextBytes()));
+    return new PagedListing<>(reserve, pages).collect();
+  }
+
+  @Override
+  public CompletableFuture<Void> noteStored(Caller caller, long load, double done) {
+    return order(new LeaderRequest.NoteStored(caller, load, done));
+  }
+
+  @Override
   public CompletableFuture<Void> abortLoad(Caller caller, long load) {
     return order(new LeaderRequest.AbortLoad(caller, load));
   }

@@ -131,7 +131,10 @@ public final class Leader {
             workingState,
             replicaTracker,
             rebalancer,
-            queries::recordRecovery,
+            (cause, atMillis) -> {
+              queries.recordRecovery(cause, atMillis);
+              loads.recordRecovery(cause, atMillis);
+            },
             queries::fitIn,
             predecessorSilentNanos);
     decisions = queries.decisions(membership);
@@ -335,7 +338,9 @@ public final class Leader {
       case LeaderRequest.RecordMerge r -> rewrites.record(r);
       case LeaderRequest.FailMerge r -> done(() -> rewrites.fail(r));
       case LeaderRequest.FindLoad r ->
-          DeferredReply.of(new LeaderReply.Load(loads.status(r.caller(), r.load())));
+          DeferredReply.of(new LeaderReply.Load(loads.listing().status(r.caller(), r.load())));
+      case LeaderRequest.ListLoads r -> DeferredReply.of(loads.listing().list(r));
+      case LeaderRequest.NoteStored r -> done(() -> loads.listing().noteStored(r));
       case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));

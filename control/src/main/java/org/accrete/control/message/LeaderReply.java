@@ -103,6 +103,9 @@ public sealed interface LeaderReply {
 
   record Load(LoadStatus status) implements LeaderReply {}
 
+  /** Some of them, as in a {@link Page}. */
+  record Loads(List<LoadStatus> statuses, long nextBytes) implements LeaderReply {}
+
   record Clustering(ClusteringStatus status) implements LeaderReply {}
 
   /** Some of them, as in a {@link Page}. */

@@ -54,6 +54,11 @@ public sealed interface LeaderRequest {
 
   record FindLoad(Caller caller, long load) implements LeaderRequest {}
 
+  record ListLoads(Optional<String> dataset, long after, long mostBytes) implements LeaderRequest {}
+
+  /** The client says how much of its load it has stored, from 0 to 1. */
+  record NoteStored(Caller caller, long load, double done) implements LeaderRequest {}
+
   record CloseLoad(Caller caller, long load, long blocks) implements LeaderRequest {}
 
   record CommitLoad(Caller caller, long load, long blocks) implements LeaderRequest {}

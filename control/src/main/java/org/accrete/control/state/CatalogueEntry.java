@@ -24,6 +24,7 @@ public sealed interface CatalogueEntry
         RunningStage,
         UncopiedStage,
         LoadEntry,
+        LoadHistory,
         LoadedBlock,
         PassEntry,
         MadePart,

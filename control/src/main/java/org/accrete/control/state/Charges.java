@@ -96,6 +96,7 @@ public final class Charges {
         case LoadEntry e when e.phase() == LoadEntry.Phase.COMMITTED ->
             own(Account.REQUESTS, e.caller().analyst());
         case LoadEntry e -> holdTables(own(Account.OPEN_LOADS, e.caller().analyst()), e.tables());
+        case LoadHistory e -> own(Account.REQUESTS, e.analyst());
         case PassEntry e -> holdTables(own(Account.OPEN_LOADS, e.analyst()), List.of(e.table()));
         // A load's number is that of its first table.
         case TableParts _,

@@ -29,6 +29,8 @@ public enum EntryKind {
   UNCOPIED_STAGE(UncopiedStage.class, true),
   @Tag(7)
   LOAD(LoadEntry.class, true),
+  @Tag(85)
+  LOAD_HISTORY(LoadHistory.class, false),
   @Tag(8)
   BLOCK(LoadedBlock.class, false),
   @Tag(82)

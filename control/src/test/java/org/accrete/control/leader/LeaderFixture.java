@@ -409,14 +409,23 @@ final class LeaderFixture implements Consensus {
 
   long beginLoad(String dataset, boolean append) {
     // By the second column, so that a query which follows the edges needs an index.
+    return beginLoad(dataset, append, List.of("to"), false);
+  }
+
+  long beginStagedLoad(String dataset) {
+    return beginLoad(dataset, false, List.of(), true);
+  }
+
+  private long beginLoad(
+      String dataset, boolean append, List<String> clusterBy, boolean repeatable) {
     LoadRequest load =
         new LoadRequest(
             "load" + ++serial,
             dataset,
             List.of(loaded),
             append,
-            List.of("to"),
-            false,
+            clusterBy,
+            repeatable,
             Optional.empty(),
             Map.of());
     return ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.Begun.class).load();

@@ -57,18 +57,7 @@ class LoadingTest {
   @Test
   void aLoadThatHasLostABlockAndItsClientRunsNoTaskUntilTheClientReturns() {
     cluster.clusters = false;
-    LoadRequest request =
-        new LoadRequest(
-            "r",
-            "sky",
-            List.of(LeaderFixture.EDGE),
-            false,
-            List.of(),
-            true,
-            Optional.empty(),
-            Map.of());
-    long load =
-        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    long load = cluster.beginStagedLoad("sky");
     cluster.putBlock(load, 0, 10);
     LeaderRequest close = new LeaderRequest.CloseLoad(ADA, load, 1);
     var _ = cluster.send(close);
@@ -92,7 +81,7 @@ class LoadingTest {
         Optional.of(
             new LeaderReply.Clustering(
                 new ClusteringStatus(
-                    false, Map.of("edge", List.of(0)), Map.of("edge", List.of())))),
+                    false, Map.of("edge", List.of(0)), Map.of("edge", List.of()), 0))),
         status.get());
     cluster.putBlock(load, 0, 10);
     assertEquals(1, tasks());
@@ -178,18 +167,7 @@ class LoadingTest {
   /** Nothing clusters such blocks, so the relation would depend on files that have one copy. */
   @Test
   void stagedBlocksWithoutRowsAreNotStored() {
-    LoadRequest request =
-        new LoadRequest(
-            "empty",
-            "sky",
-            List.of(LeaderFixture.EDGE),
-            false,
-            List.of(),
-            true,
-            Optional.empty(),
-            Map.of());
-    long load =
-        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    long load = cluster.beginStagedLoad("sky");
     cluster.putBlock(load, 0, 0);
     commit(load, 1);
     cluster.putBlock(load, 0, 0);

@@ -102,6 +102,8 @@ class RequestDefectsTest {
           new LeaderRequest.RecordMerge(edges, 0, List.of(), block.statistics()),
           new LeaderRequest.FailMerge(edges, "it failed"),
           new LeaderRequest.FindLoad(ADA, load),
+          new LeaderRequest.ListLoads(Optional.empty(), 0, 1 << 20),
+          new LeaderRequest.NoteStored(ADA, load, 0.5),
           new LeaderRequest.CloseLoad(ADA, load, 1),
           new LeaderRequest.CommitLoad(ADA, load, 1),
           new LeaderRequest.AbortLoad(ADA, load),

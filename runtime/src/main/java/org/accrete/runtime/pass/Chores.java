@@ -26,7 +26,7 @@ final class Chores {
   Chores(Scheduler scheduler, int workers) {
     for (int number = 0; number <= workers; number++) {
       Hand hand = new Hand(number > 0);
-      hand.waker = scheduler.start("pass-" + number, hand);
+      hand.waker = scheduler.start(PassEngine.THREAD_PREFIX + number, hand);
     }
   }
 

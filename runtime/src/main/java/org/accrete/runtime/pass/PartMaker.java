@@ -20,6 +20,8 @@ import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunMerger;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
+import org.accrete.core.time.Activity;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.runtime.output.ExternalSort;
 import org.accrete.runtime.output.RunPublisher;
 import org.accrete.runtime.output.SpillableSymbols;
@@ -60,12 +62,13 @@ final class PartMaker {
   private final RunContext runs;
   private final ExternalSort sort;
   private final long[][] vector;
+  private final TimeMeter.Wait forInput;
+  private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
   private volatile PassOrder pass;
   private volatile PassStatus.Attempt status;
   private volatile PassStatus.@Nullable Made made;
   private volatile PassStatus.@Nullable Failed failed;
-  private volatile boolean cancelled;
   private volatile boolean ticked;
   private volatile boolean released;
   private @Nullable RangePull pull;
@@ -95,6 +98,7 @@ final class PartMaker {
     sort = new ExternalSort(pass.schema(), runs);
     vector = new long[pass.schema().width()][0];
     status = new PassStatus.Attempt(task, Step.PULLING, 0, Set.of());
+    forInput = context.time().begin(Activity.WAITING_FOR_INPUT);
   }
 
   PassStatus.Attempt status() {
@@ -124,7 +128,7 @@ final class PartMaker {
   }
 
   void cancel() {
-    cancelled = true;
+    cancellation.complete(null);
     wake();
   }
 
@@ -137,7 +141,7 @@ final class PartMaker {
   private int step() {
     int seen = wakes.get();
     int rows = 0;
-    if (cancelled) {
+    if (cancellation.isDone()) {
       release();
     } else {
       rows = context.attempt(pass, this::work, failure -> fail(context.describe(failure)));
@@ -242,6 +246,7 @@ final class PartMaker {
   }
 
   private void beginWriting(RowCursor rows) {
+    forInput.close();
     pull = null;
     int ordinal = makesASlice() ? (task.slice() + 1) * ORDINALS_EACH : 0;
     publisher =
@@ -276,6 +281,10 @@ final class PartMaker {
       release();
       status = new PassStatus.Attempt(task, Step.COPYING, 1, Set.of());
       var _ =
+          context
+              .time()
+              .awaiting(Activity.WAITING_FOR_COPY, CompletableFuture.anyOf(durable, cancellation));
+      var _ =
           durable.whenComplete((_, failure) -> {
             if (failure == null) {
               made = written;
@@ -297,6 +306,7 @@ final class PartMaker {
 
   private void release() {
     released = true;
+    forInput.close();
     arrivals.clear();
     pull = null;
     sorted = null;

@@ -20,6 +20,7 @@ import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableFile;
+import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.PassOrder;
@@ -35,7 +36,8 @@ public record PassContext(
     MemoryPool memory,
     HeapBudget heap,
     PartStorage storage,
-    UsageMeter meter) {
+    UsageMeter meter,
+    TimeMeter time) {
 
   RunLimits runLimits() {
     return RunLimits.forVectorsOf(limits.vectorRows());

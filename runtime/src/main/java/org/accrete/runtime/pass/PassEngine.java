@@ -22,6 +22,9 @@ import org.accrete.runtime.port.PassTask;
  * for any thread.
  */
 public final class PassEngine {
+  /** Begins the names of the threads that do this work. */
+  public static final String THREAD_PREFIX = "pass-";
+
   /** The oldest are dropped, and made again by their makers. */
   private static final int MOST_EARLY_REQUESTS = 1024;
 

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Scheduler;
+import org.accrete.runtime.pass.PassEngine;
 import org.accrete.runtime.worker.Worker;
 
 /** The production scheduler: a thread for each agent, and a pool each for computing and disks. */
@@ -99,11 +100,17 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         .toList();
   }
 
-  /** For how long the workers and the computing pool have had work in hand, in all. */
+  /**
+   * For how long the workers, the threads of passes and the computing pool have had work in hand,
+   * in all.
+   */
   synchronized long wantedForComputingNanos() {
     return computingTime.nanos()
         + agents.stream()
-            .filter(each -> running && each.agent() instanceof Worker)
+            .filter(each ->
+                running
+                    && (each.agent() instanceof Worker
+                        || each.thread().getName().startsWith(PassEngine.THREAD_PREFIX)))
             .mapToLong(AgentThread::wantedNanos)
             .sum();
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.core.time.Activity;
+import org.accrete.runtime.pass.PassEngine;
 
 /**
  * The processor time of this process's threads, by what their names say that they do. A thread that
@@ -17,7 +18,14 @@ final class ThreadTimes {
   private static final Map<Activity, List<String>> PREFIXES =
       Map.of(
           Activity.COMPUTING,
-          List.of("worker-", "pass-", "compute-", "reader-", "http-", "planner-", "small-queries"),
+          List.of(
+              "worker-",
+              PassEngine.THREAD_PREFIX,
+              "compute-",
+              "reader-",
+              "http-",
+              "planner-",
+              "small-queries"),
           Activity.SENDING,
           List.of("network", "urgent", "lookups", "accept"),
           Activity.DISK,

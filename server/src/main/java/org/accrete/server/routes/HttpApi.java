@@ -89,6 +89,7 @@ public final class HttpApi implements RequestHandler {
     new RecipeRoutes(service).addTo(routeTable);
     new VersionRoutes(service).addTo(routeTable);
     ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service, compiler.programs()));
+    new LoadStatusRoutes(service).addTo(routeTable);
     new LoadRoutes(service, cluster, compiler, localNode).addTo(routeTable);
     new BackupRoutes(service, reader, localNode).addTo(routeTable);
     QueryRoutes queries = new QueryRoutes(service, cluster, compiler, results);

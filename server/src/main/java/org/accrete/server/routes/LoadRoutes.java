@@ -20,7 +20,6 @@ import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
-import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.WrittenBlock;
@@ -28,7 +27,6 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SnapshotList;
-import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.workloads.GeneratorSpec;
 
@@ -73,7 +71,6 @@ final class LoadRoutes {
     routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
-    routeTable.add("GET", "/api/v1/loads/{load}", this::status);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     addSource(routeTable, "generated", this::planGenerator);
     addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
@@ -228,7 +225,8 @@ final class LoadRoutes {
         status.ended(),
         splitsOf(status.lostBlocks()),
         status.lostBlocks(),
-        splitsOf(status.slowBlocks()));
+        splitsOf(status.slowBlocks()),
+        status.done());
   }
 
   private static List<String> splitsOf(Map<String, List<Integer>> blocks) {
@@ -246,13 +244,6 @@ final class LoadRoutes {
             service
                 .from(request.origin())
                 .commitLoad(request.caller(), request.id("load"), blocks)));
-  }
-
-  private LoadApi.Status status(RouteRequest request) {
-    LoadStatus load = await(service.loadStatus(request.caller(), request.id("load")));
-    ResourceUsage cost = load.resources();
-    return new LoadApi.Status(
-        load.complete(), cost.networkBytes(), cost.diskBytes(), cost.cpuSeconds());
   }
 
   private Object abort(RouteRequest request) {

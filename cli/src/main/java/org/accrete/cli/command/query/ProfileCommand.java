@@ -3,9 +3,11 @@ package org.accrete.cli.command.query;
 import java.io.IOException;
 import java.util.Optional;
 import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.terminal.LoadReports;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.TimeReport;
 import org.accrete.cli.terminal.Units;
+import org.accrete.client.api.LoadInfo;
 import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
@@ -14,7 +16,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "profile",
-    description = "Show where a query's time went, by rule, stage and machine.",
+    description = "Show where a query's time went, by rule, stage and machine, or a load's.",
     footer =
         """
 
@@ -26,19 +28,32 @@ import picocli.CommandLine.Parameters;
         their processors did until 90%% had. STOLEN is time that a node could not have, because
         it was stopped, or other processes or tenants took it.
 
-        Example:
-          accrete profile 7\
+        Examples:
+          accrete profile 7
+          accrete profile --load 12\
         """)
 public final class ProfileCommand extends Subcommand {
   @Parameters(paramLabel = "ID", description = QUERY_ID)
-  private String query;
+  private String id;
+
+  @Option(names = "--load", description = "The id is a load's; `loads` lists them.")
+  private boolean isLoad;
 
   @Option(names = "--node", paramLabel = "NODE", description = "Show this node's phases alone.")
   private Optional<String> node = Optional.empty();
 
   @Override
   public Integer call() throws IOException {
-    QueryProfile profile = connect().profile(query, node);
+    return isLoad ? show(connect().loadProfile(id, node)) : show(connect().profile(id, node));
+  }
+
+  private int show(LoadInfo.Profile profile) {
+    String machines =
+        profile.time() == null ? "It was too short to measure." : TimeReport.of(profile.time());
+    return done(profile, LoadReports.load(profile.load()) + "\n" + machines);
+  }
+
+  private int show(QueryProfile profile) {
     TextTable grid = new TextTable().row("TIME", "SHARE", "ROWS", "JOINED", "LINE", "RULE");
     for (QueryProfile.Line line : profile.rules()) {
       grid.row(
