@@ -599,6 +599,7 @@ paths:
                   id: *string
                   seconds: {type: number}
                   busy_seconds: {type: number}
+                  recoveries: {type: array, items: {type: object}, description: "As in the status of a query"}
                   between_stages_seconds: {type: number, description: "Queueing, planning and the answer's last copies"}
                   time: {$ref: "#/components/schemas/TimeProfile"}
                   stages: {type: array, items: {type: object}, description: "As in the status of a query"}

@@ -207,7 +207,7 @@ public final class TextReports {
     return grid.toString();
   }
 
-  private static String recovery(QueryStatus.Recovery recovery) {
+  public static String recovery(QueryStatus.Recovery recovery) {
     return "  At "
         + Units.seconds(recovery.atSeconds())
         + ", "

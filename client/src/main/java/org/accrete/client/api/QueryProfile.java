@@ -19,6 +19,7 @@ public record QueryProfile(
     double busySeconds,
     List<Line> rules,
     List<QueryStatus.Stage> stages,
+    List<QueryStatus.Recovery> recoveries,
     double betweenStagesSeconds,
     @Nullable TimeProfile time) {
   /**

@@ -16,7 +16,7 @@ import org.accrete.core.env.NodeId;
 public record Straggler(NodeId node, Reason reason, double share, double usualShare) {
   private static final int MOST_NAMED = 5;
 
-  /** Readings are a tenth of a second apart, so shorter phases show nothing of one machine. */
+  /** Readings are a fifth of a second apart, so shorter phases show nothing of one machine. */
   private static final long SHORTEST_PHASE_MILLIS = 500;
 
   /** A machine is named if it was held for this much more of the phase than the others. */
@@ -58,7 +58,7 @@ public record Straggler(NodeId node, Reason reason, double share, double usualSh
 
   private record Suspect(Straggler straggler, double excess) {}
 
-  /** A slow machine that was spared is named only for the {@code whole} work. */
+  /** A slow machine that did nothing is named only for the {@code whole} work. */
   static List<Straggler> among(
       Phase phase, boolean whole, List<NodeId> nodes, List<TimeTable.Part> parts, long halfMillis) {
     if (nodes.size() < 2 || phase.millis() < SHORTEST_PHASE_MILLIS) {
@@ -77,9 +77,10 @@ public record Straggler(NodeId node, Reason reason, double share, double usualSh
       Reason reason = reason(own, others, held, lost, late);
       boolean named =
           reason == Reason.SPARED
-              ? whole
+              ? whole || finishedMillis > 0 || parts.get(i).count(Tally.VECTORS) > 0
               : late > -LEAST_EXCESS && Math.max(Math.max(held, lost), late) >= LEAST_EXCESS;
-      if (named) {
+      // Where most machines had nothing to do, as in planning, being last means nothing.
+      if (named && (halfMillis > 0 || reason != Reason.WAITING)) {
         Straggler straggler =
             new Straggler(nodes.get(i), reason, reason.shareIn(own), reason.shareIn(others));
         suspects.add(new Suspect(straggler, Math.max(held, lost) + Math.max(0, late)));

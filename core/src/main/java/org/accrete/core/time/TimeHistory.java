@@ -18,7 +18,7 @@ public final class TimeHistory {
   public static final int READING_BYTES = 220;
 
   private static final long LEAST_GAP_NANOS = 50_000_000;
-  private static final long USUAL_GAP_NANOS = 100_000_000;
+  private static final long USUAL_GAP_NANOS = 200_000_000;
   private static final long MOST_GAP_NANOS = 1_000_000_000;
 
   /** The gap grows to one part in this many of the time since the running work changed. */

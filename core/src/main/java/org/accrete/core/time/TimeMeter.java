@@ -117,7 +117,7 @@ public final class TimeMeter {
     counts[tally.ordinal()].add(amount);
   }
 
-  /** Asks the system, which takes about a tenth of a millisecond. No total ever falls. */
+  /** Asks the system, which takes up to a millisecond. No total ever falls. */
   public synchronized Reading read() {
     ProcessorUse now = processors.get();
     long nowNanos = clock.getAsLong();

@@ -55,8 +55,8 @@ class TimeTableTest {
                 })
             .rows()
             .getFirst();
-    assertEquals(2_000, (double) row.halfMillis(), 100);
-    assertEquals(3_000, (double) row.mostMillis(), 100);
+    assertEquals(2_000, (double) row.halfMillis(), 200);
+    assertEquals(3_000, (double) row.mostMillis(), 200);
     assertEquals(10_000, row.lastMillis());
     assertEquals(0.82, row.shares().share(Activity.COMPUTING), 0.03);
     assertEquals(List.of(node(0)), row.stragglers().stream().map(Straggler::node).toList());
@@ -76,6 +76,18 @@ class TimeTableTest {
         table.whole().stragglers().stream()
             .map(each -> each.node() + " " + each.reason())
             .toList());
+  }
+
+  @Test
+  void aLittleWorkInAnIdlePhaseHoldsNobodyUp() {
+    TimeTable table =
+        table(
+            ONE_PHASE,
+            n ->
+                new FakeMachine()
+                    .run(2_000, Load.computing(n == 0 ? 0.2 : 0), 1L)
+                    .run(8_000, Load.IDLE, 1L));
+    assertEquals(List.of(), table.whole().stragglers());
   }
 
   @Test

@@ -36,9 +36,8 @@ import org.jspecify.annotations.Nullable;
  * input and the layout, so every holder numbers a range alike.
  */
 final class InputSurvey {
- /** Hashing so many keys takes about as long as sending or sorting one row. */
- private static final int KEYS_FOR_A_ROW = 8;
-
+  /** Hashing so many keys takes about as long as sending or sorting one row. */
+  private static final int KEYS_FOR_A_ROW = 8;
 
   /** The ranges in the input, and then those in the file of its strays. Either may be left out. */
   final CompletableFuture<List<Ranges>> outcome = new CompletableFuture<>();
@@ -135,7 +134,9 @@ final class InputSurvey {
     if (!ranges.rises()) {
       startAgainWithAllStray();
     } else if (mayStray) {
-      collectStrays(count); } return mayStray ? count : Math.ceilDiv(count, KEYS_FOR_A_ROW);
+      collectStrays(count);
+    }
+    return mayStray ? count : Math.ceilDiv(count, KEYS_FOR_A_ROW);
   }
 
   private void startAgainWithAllStray() {

@@ -35,18 +35,18 @@ final class SystemIdleTime {
   Optional<Totals> read() {
     try (BufferedReader stat = open("stat")) {
       BitSet allowed = allowedProcessors();
+      last.keySet().removeIf(number -> !allowed.get(number));
       int processors = 0;
       for (String line; (line = stat.readLine()) != null && line.startsWith("cpu"); ) {
-        String[] fields = line.split(" ", 7);
-        if (!fields[0].equals("cpu")) {
-          int number = Integer.parseInt(fields[0].substring("cpu".length()));
+        String digits = line.substring("cpu".length(), line.indexOf(' '));
+        int number = digits.isEmpty() ? -1 : Integer.parseInt(digits);
+        if (number >= 0 && allowed.get(number)) {
+          String[] fields = line.split(" ", 7);
           Ticks now = new Ticks(Long.parseLong(fields[4]), Long.parseLong(fields[5]));
           Ticks before = last.put(number, now);
-          if (allowed.get(number)) {
-            processors++;
-            idleNanos += before == null ? 0 : TICK_NANOS * (now.idle - before.idle);
-            ioWaitNanos += before == null ? 0 : TICK_NANOS * (now.ioWait - before.ioWait);
-          }
+          processors++;
+          idleNanos += before == null ? 0 : TICK_NANOS * (now.idle - before.idle);
+          ioWaitNanos += before == null ? 0 : TICK_NANOS * (now.ioWait - before.ioWait);
         }
       }
       // Some sandboxes show the file with nothing but zeros.

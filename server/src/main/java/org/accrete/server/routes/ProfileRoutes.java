@@ -40,6 +40,7 @@ record ProfileRoutes(ClusterService service) {
         profile.busyNanos() / 1e9,
         lines,
         status.stages().stream().map(QueryResponses::stage).toList(),
+        QueryResponses.recoveries(status),
         status.secondsBetweenStages(),
         TimeResponses.survey(service, request, () -> await(service.phases(query))).orElse(null));
   }

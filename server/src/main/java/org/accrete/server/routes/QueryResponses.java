@@ -37,10 +37,7 @@ final class QueryResponses {
         status.resources().networkBytes(),
         status.resources().diskBytes(),
         status.resources().cpuSeconds(),
-        status.recoveries().stream()
-            .map(each ->
-                new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
-            .toList(),
+        recoveries(status),
         result.map(ResultCache.CachedResult::outputs).orElse(brief),
         result.map(found -> found.sizes(brief)).orElse(Map.of()),
         status.analyst(),
@@ -51,6 +48,12 @@ final class QueryResponses {
         status.stages().stream().map(QueryResponses::stage).toList(),
         warnings,
         status.notes());
+  }
+
+  static List<QueryStatus.Recovery> recoveries(org.accrete.control.api.QueryReport status) {
+    return status.recoveries().stream()
+        .map(each -> new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
+        .toList();
   }
 
   static QueryStatus.Stage stage(Stage stage) {

@@ -141,7 +141,7 @@ final class TimeResponses {
     String finding =
         switch (straggler.reason()) {
           case SLOWER_MACHINE -> "a slower machine: it lost";
-          case SPARED -> "a slower machine, which was left little to do: it lost";
+          case SPARED -> "a slower machine, whose work ended early or was moved: it lost";
           case MORE_WORK -> "more work: it computed and sent for";
           case DISK -> "its disk: that took";
           case UPKEEP -> "compiling, collecting garbage or coordinating: that took";

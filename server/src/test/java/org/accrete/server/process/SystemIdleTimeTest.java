@@ -20,6 +20,8 @@ class SystemIdleTimeTest {
     show("0,2-3", 110, 8);
     assertEquals(Optional.of(new SystemIdleTime.Totals(3, 300_000_000, 30_000_000)), time.read());
     show("1", 120, 8);
+    assertEquals(Optional.of(new SystemIdleTime.Totals(1, 300_000_000, 30_000_000)), time.read());
+    show("1", 130, 8);
     assertEquals(Optional.of(new SystemIdleTime.Totals(1, 400_000_000, 30_000_000)), time.read());
   }
 

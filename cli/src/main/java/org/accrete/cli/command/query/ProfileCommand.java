@@ -2,8 +2,10 @@ package org.accrete.cli.command.query;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.LoadReports;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.TimeReport;
 import org.accrete.cli.terminal.Units;
@@ -71,6 +73,10 @@ public final class ProfileCommand extends Subcommand {
                 time(profile.seconds()),
                 time(profile.betweenStagesSeconds()),
                 time(profile.busySeconds()));
+    total +=
+        profile.recoveries().stream()
+            .map(each -> TextReports.recovery(each) + "\n")
+            .collect(Collectors.joining());
     String machines = profile.time() == null ? "" : "\n" + TimeReport.of(profile.time());
     return done(
         profile,
