@@ -59,7 +59,7 @@ The medians differ by 1.2%, which is well within the spread of the runs.
 
 - A reading was expected to take 0.1 ms, and was taken ten times a second. That would have been 1% of a node with one thread, so the gap was doubled, and only the node's own processors are parsed.
 - The first rule for stragglers looked only at waiting. It missed a node that was stopped for two thirds of the time, because the cluster found that node sick and moved its partitions. Such a node is now named, with that remark.
-- All of a node's other threads were thought to displace its workers. With processors to spare they do not, and a stopped node showed only 40% as stolen.
+- Stolen time was at first limited to what the node left unused. With processors to spare, the JVM's compiler runs beside the worker and seems to use that time, so it hid part of a stopped node's loss.
 - Lost parts are rebuilt during a stage and listed before it, so the stage's first seconds were shown as planning. Stages are now taken in the order of their starts.
 
 ## Not done

@@ -161,5 +161,6 @@ def test_a_machine_that_is_slowed_to_a_third_shows_its_time_as_stolen(doomed: An
     with slowed_to_a_third(slow["pid"]), churning(doomed, 4) as query:
         pass
     time = query.time_profile()
-    stolen = {machine["node"]: machine["shares"]["stolen"] for machine in time["machines"]}
-    assert stolen[slow["name"]] > 0.3
+    shares = next(each["shares"] for each in time["machines"] if each["node"] == slow["name"])
+    # Its worker is stopped for twice as long as it runs, however busy this machine is.
+    assert shares["stolen"] > shares["computing"] > 0

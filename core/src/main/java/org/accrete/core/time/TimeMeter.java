@@ -155,9 +155,10 @@ public final class TimeMeter {
     // A process that is stopped or throttled leaves processors idle, so its stalls count too,
     // unless its own other threads caused them. They do so less with processors to spare.
     long displaced = others * owned / now.processors();
-    long lost = Math.max(free - takeIdle(now, onDisk, free, owned), stalled - displaced - onDisk);
-    free -= spend(Activity.STOLEN, Math.min(free, lost));
-    splitWaiting(free, workers * elapsedNanos - wanted);
+    long stopped = Math.min(stalled, owned * elapsedNanos - computing) - displaced - onDisk;
+    long lost =
+        spend(Activity.STOLEN, Math.max(free - takeIdle(now, onDisk, free, owned), stopped));
+    splitWaiting(Math.max(0, free - lost), workers * elapsedNanos - wanted);
   }
 
   /** How much of the time that the node left unused was really idle. */

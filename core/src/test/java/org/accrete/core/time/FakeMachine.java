@@ -19,6 +19,7 @@ final class FakeMachine {
 
   long nanos = -5_000 * MILLI;
   long sentBytes;
+  int processors = 2;
   private long wanted;
   private long computing;
   private long sending;
@@ -31,7 +32,7 @@ final class FakeMachine {
           () -> nanos,
           () ->
               new ProcessorUse(
-                  2,
+                  processors,
                   computing + sending,
                   computing,
                   sending,

@@ -29,6 +29,14 @@ class TimeMeterTest {
   }
 
   @Test
+  void busyThreadsOnSpareProcessorsDoNotHideThatWorkersWereStopped() {
+    machine.processors = 1000;
+    assertShares(
+        new Load(2, 0.5, 2, 0, 900),
+        Map.of(Activity.COMPUTING, 0.125, Activity.SENDING, 0.5, Activity.STOLEN, 0.375));
+  }
+
+  @Test
   void aNodeStealsNothingFromItself() {
     assertShares(
         new Load(1, 0.6, 0.4, 0, 1),
