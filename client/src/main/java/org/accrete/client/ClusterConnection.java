@@ -99,12 +99,7 @@ final class ClusterConnection {
   /** Asks for the cluster's status, and from then on uses every node that is up and well. */
   ClusterStatus discoverNodes() {
     ClusterStatus status = call(ApiRequest.get("cluster"), ClusterStatus.class);
-    for (ClusterStatus.Member member : status.nodes()) {
-      knownNodes.add(member.id());
-      if (!member.takesWork()) {
-        knownNodes.suspect(member.id());
-      }
-    }
+    status.nodes().forEach(member -> knownNodes.listed(member.id(), member.takesWork()));
     return status;
   }
 }

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The nodes that a client knows of, and the order in which to try them. Safe for any thread. */
@@ -20,6 +22,9 @@ final class KnownNodes {
 
   /** Nodes that have let us down since they last answered, numbered in the order they did. */
   private final Map<String, Long> suspects = new HashMap<>();
+
+  /** Nodes that are suspects only because the last status said that they take no work. */
+  private final Set<String> resting = new HashSet<>();
 
   private long suspicions;
 
@@ -42,18 +47,31 @@ final class KnownNodes {
     return order;
   }
 
-  synchronized void add(String node) {
+  private void add(String node) {
     if (!nodes.contains(node)) {
       nodes.add(node);
     }
   }
 
+  /** Notes what a status says of a node. One that was joining or sick is trusted once it is not. */
+  synchronized void listed(String node, boolean takesWork) {
+    add(node);
+    if (!takesWork) {
+      suspect(node);
+      resting.add(node);
+    } else if (resting.contains(node)) {
+      trust(node);
+    }
+  }
+
   synchronized void suspect(String node) {
+    resting.remove(node);
     suspects.put(node, suspicions++);
   }
 
   synchronized void trust(String node) {
     suspects.remove(node);
+    resting.remove(node);
   }
 
   /** Notes how long after it was due an answer came, which may be less than nothing. */

@@ -26,6 +26,17 @@ class KnownNodesTest {
     assertTrue(knownNodes.slack().multipliedBy(3).compareTo(Client.DEFAULT_TIMEOUT) < 0);
   }
 
+  @Test
+  void aNodeThatWasJoiningGetsWorkOnceItIsUpUnlessItHasFailedSince() {
+    knownNodes.listed("three", false);
+    knownNodes.listed("four", false);
+    knownNodes.suspect("four");
+    assertEquals(List.of("one", "two", "three", "four"), knownNodes.order(2));
+    knownNodes.listed("three", true);
+    knownNodes.listed("four", true);
+    assertEquals(List.of("three", "one", "two", "four"), knownNodes.order(2));
+  }
+
   private void answer(int times, Duration late) {
     for (int i = 0; i < times; i++) {
       knownNodes.answered(late.toNanos());
