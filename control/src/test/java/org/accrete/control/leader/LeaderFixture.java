@@ -107,6 +107,8 @@ final class LeaderFixture implements Consensus {
   /** Whether the nodes finish, at once, the passes and stages that cluster rows. */
   boolean clusters = true;
 
+  long taskValues = Long.MAX_VALUE;
+
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
 
@@ -234,7 +236,7 @@ final class LeaderFixture implements Consensus {
         partitions,
         HeartbeatSettings.DEFAULT,
         PlannerThresholds.DEFAULT,
-        Long.MAX_VALUE,
+        taskValues,
         clock,
         () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),
         new ControlSender((to, _, frame) ->

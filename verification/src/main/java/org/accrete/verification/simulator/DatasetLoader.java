@@ -31,6 +31,7 @@ final class DatasetLoader {
   private final String dataset;
   private final IntSupplier blocks;
   private List<String> clusterBy = List.of();
+  private boolean mayRepeat = true;
   private final Map<String, String> keys = new TreeMap<>();
   private final Map<Relation, List<List<Value>>> acknowledged = new LinkedHashMap<>();
 
@@ -60,6 +61,12 @@ final class DatasetLoader {
   CompletableFuture<?> loadClustered(Map<Relation, List<List<Value>>> relations, String column) {
     clusterBy = List.of(column);
     return load(relations, false);
+  }
+
+  /** Its blocks are never staged. */
+  DatasetLoader unrepeatable() {
+    mayRepeat = false;
+    return this;
   }
 
   /** The rows that the cluster has promised to keep. */
@@ -95,7 +102,7 @@ final class DatasetLoader {
             schemas,
             append,
             clusterBy,
-            !clusterBy.isEmpty() || (requestId & 1) == 0,
+            mayRepeat && (!clusterBy.isEmpty() || (requestId & 1) == 0),
             Optional.empty(),
             keys);
     return load(service -> service.beginLoad(caller, request), relations);

@@ -193,6 +193,12 @@ public final class DrillCluster {
     return loadAndSubmit(example, (loader, input) -> loader.loadClustered(input, column));
   }
 
+  /** The same, by a client that cannot make its blocks again. */
+  public long submitUnrepeatable(Example example, String column) {
+    return loadAndSubmit(
+        example, (loader, input) -> loader.unrepeatable().loadClustered(input, column));
+  }
+
   private long loadAndSubmit(
       Example example,
       BiFunction<DatasetLoader, Map<Relation, List<List<Value>>>, CompletableFuture<?>> load) {

@@ -114,14 +114,13 @@ final class FaultInjector {
       case BAD_LINK ->
           cut(
               linksOf(victim),
-              EnumSet.of(
-                  random.oneOf(
-                      Traffic.FACTS,
-                      Traffic.RELAYED,
-                      Traffic.CHECKPOINTS,
-                      Traffic.CHECKPOINTS,
-                      Traffic.PARTS,
-                      Traffic.WAVES)));
+              random.oneOf(
+                  EnumSet.of(Traffic.FACTS, Traffic.RANGES),
+                  EnumSet.of(Traffic.RELAYED),
+                  EnumSet.of(Traffic.CHECKPOINTS),
+                  EnumSet.of(Traffic.CHECKPOINTS),
+                  EnumSet.of(Traffic.PARTS),
+                  EnumSet.of(Traffic.WAVES)));
       case FLAKY_LINKS -> {
         cluster.network.setLoss(1.0 / random.logUniform(20, 500));
         yield () -> cluster.network.setLoss(0);

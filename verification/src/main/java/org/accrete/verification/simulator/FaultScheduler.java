@@ -142,7 +142,8 @@ final class FaultScheduler {
     if (ambush && !ended && componentAmbush.strikesAt(frame, beginsSeal)) {
       cluster.timeline.after(1, () -> inject(frame.to()));
     }
-    if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited
+    boolean carriesRows = frame.traffic() == Traffic.RELAYED || frame.traffic() == Traffic.RANGES;
+    if ((carriesRows ? Traffic.FACTS : frame.traffic()) == awaited
         && (beginsSeal || !awaitsSeal)
         && --framesToGo == 0) {
       monitor.count("ambushes", awaitsSeal && hasMore() ? 1 : 0);

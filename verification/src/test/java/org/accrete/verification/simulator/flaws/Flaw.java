@@ -18,6 +18,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             ExchangeFlaws.ALL,
             FloodFlaws.ALL,
             MembershipFlaws.ALL,
+            PassFlaws.ALL,
             PlannerFlaws.ALL,
             ProgressFlaws.ALL,
             QueryControlFlaws.ALL,
