@@ -1,4 +1,5 @@
 package org.accrete.control.gateway;
+import org.accrete.core.storage.DurablePart;
 
 import java.time.Duration;
 import java.util.List;
@@ -173,7 +174,7 @@ public final class BlockUploader {
     }
   }
 
-  private static <T> T tryElsewhere(Throwable failure) {
+  private static DurablePart tryElsewhere(Throwable failure) {
     throw Refusal.unavailable(Refusal.of(failure).getMessage());
   }
 }

@@ -101,7 +101,8 @@ final class RangePull {
   }
 
   /** Inputs whose holders have changed are asked for afresh. */
-  void follow(PassOrder next) {
+  @SuppressWarnings("ReferenceEquality") // An order is replaced whenever it changes.
+ void follow(PassOrder next) {
     PassOrder before = pass;
     pass = next;
     for (int input = 0; next != before && input < positions.length; input++) {
