@@ -21,6 +21,7 @@ A CSV's header was also refused below a comment with nearly the same names. A li
 numbered lists (`NumberedFields`), lists on one line (`OneLineLists`) and lists of one name a line, and one rule judges them all (`FieldList`). Two columns out of place are refused. One is enough if numbers, a label or the rows' delimiter show that the text is a list.
 
 We did not read such files by name. A wrong reading of a comment would then change rows in silence, where now it can only refuse a file, and `columns` overrides that. A first version counted the label of `# Columns: from, to` as a field, and so refused a sound file.
+Of 25 further forms that were tried once the code was written, it missed four, which were then added. Other forms may be missed too.
 
 **What remains.** A comment that has none of the declared names, such as `# target source` for `from` and `to`, cannot be compared. One name among blanks, as in `# mass index`, is still taken for a remark.
 

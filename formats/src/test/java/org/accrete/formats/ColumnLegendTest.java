@@ -96,6 +96,11 @@ class ColumnLegendTest {
     # A 1¶# B 2¶# C 3
     # 1 A, 2 B,¶# 3 C
     # A¶# B¶# C
+    # name=A¶# name=B¶# name=C
+    # A int¶# B int¶# C float64
+    # Fields¶# ------¶# A: one thing¶# B: another
+    # rows as A B C
+    # A B C (sorted by: time)
     # A [kpc]¶# B [kpc]¶# C [Msun]
     # Columns:¶#  - A¶#  - B¶#  - C¶# Made by hand
     # A: one thing¶# B: another¶# C: a third
@@ -178,6 +183,8 @@ class ColumnLegendTest {
     String snap = "# Directed graph: links from page to page\n# Nodes: 2 Edges: 1\n";
     assertEquals(List.of("1|2"), text(snap + "# FromNodeId\tToNodeId\n1\t2\n", "from to").rows());
     text(snap + "# ToNodeId\tFromNodeId\n1\t2\n", "from to").fails(":3:", "another order");
+    String sorted = "# sorted by weight, from, to\n1\t2\t3\n";
+    assertEquals(List.of("1|2|3"), text(sorted, "from to weight").rows());
     String legend = "# 1 source\n# 2 target\n# 3 distance from source to target, 1 to 10\n";
     assertEquals(List.of("1|2|3"), text(legend + "1\t2\t3\n", "from to weight").rows());
   }

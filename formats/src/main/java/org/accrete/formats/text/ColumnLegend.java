@@ -23,8 +23,10 @@ final class ColumnLegend {
   /** A name, alone or set apart from a description that is no setting's value. */
   private static final Pattern ITEM =
       Pattern.compile(
-          "\\W*+(?:name: )?(\\w++(?: \\w++)?)['\"`>]?"
-              + "(?: ?[(\\[].*|[,;]?|((?: ?[:=,]| --?| ?\t|  )(?!\\s*+[-+.]?\\d).*))");
+          "\\W*+(?:name ?[:=] ?['\"]?)?(\\w++(?: \\w++)??)['\"`>]?"
+              + "(?: ?[(\\[].*|[,;]?| "
+              + OneLineLists.TYPE
+              + "|((?: ?[:=,]| --?| ?\t|  )(?!\\s*+[-+.]?\\d).*))");
 
   private final FileDirective directive;
   private final TextDialect dialect;
@@ -134,7 +136,7 @@ final class ColumnLegend {
         bare.add(item.group(2) == null ? described.getLast() : LegendEntry.NOTHING);
       }
       List<String> below = lines.subList(at + 1, lines.size());
-      if (below.size() >= declared.count() && OneLineLists.announcesList(lines.get(at))) {
+      if (below.size() > 1 && OneLineLists.announcesList(lines.get(at))) {
         boolean isAll = below.size() == declared.count();
         List<LegendEntry> entries = below.stream().limit(declared.count()).map(this::item).toList();
         lists.add(new FieldList(entries, true, isAll));

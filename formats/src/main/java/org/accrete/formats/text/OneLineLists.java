@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  * types: {@code mass id}, {@code Columns: mass [Msun], id}, {@code edge(to, from)}.
  */
 record OneLineLists(DeclaredNames declared, TextDialect dialect) {
+  static final String TYPE = "(?:u?int|float|double|long|number|unsigned|symbol|str|real)\\w*+";
+
   private static final String COLUMNS =
       "(?:col(?:umn)?s|(?:column|field)[ _]?(?:names|order|list)|fields|format|header|names|schema"
           + "|layout|variables|(?:each|every|per) (?:line|row))";
@@ -26,13 +28,13 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
 
   /** A label of columns that are listed for another reason. */
   private static final Pattern OTHER_LABEL =
-      Pattern.compile("(?i)[^:=]*\\b(?:sort\\w*|by|keys?|units?)\\b[^:=]*[:=]");
+      Pattern.compile(
+          "(?i)[\\w ]*\\b(?:sort\\w*|by|keys?|units?)\\b[^:=]*[:=]"
+              + "|(?:\\w++ ){0,2}(?:sort|order|group)ed by ");
 
   private static final Pattern LABEL = Pattern.compile("^[^:=]*+[:=](?=.*\\p{L})");
   private static final Pattern ANNOTATION =
-      Pattern.compile(
-          "(?i)(?<=\\w) *+(?:[(\\[][^()\\[\\]]*+[)\\]]|:"
-              + " ?(?:u?int|float|double|long|number|unsigned|symbol|str|real)\\w*+)");
+      Pattern.compile("(?i)(?<=\\w) *+(?:[(\\[][^()\\[\\]]*+[)\\]]|: ?" + TYPE + ")");
   private static final Pattern BRACKETED = Pattern.compile("[(\\[{]([^()\\[\\]{}]*+)[)\\]}]");
   private static final Pattern CLAUSE_END = Pattern.compile("[.;] | --? | # ");
   private static final Pattern LETTER_OR_DIGIT = Pattern.compile("[\\p{L}\\d]");
@@ -75,7 +77,19 @@ record OneLineLists(DeclaredNames declared, TextDialect dialect) {
     Stream.concat(parts(line.substring(start)), isLabelled ? Stream.empty() : parts(line))
         .distinct()
         .forEach(text -> read(text, false).ifPresent(lists::add));
+    ending(line).ifPresent(lists::add);
     return lists;
+  }
+
+  /** All the names at a line's end, as in "edges as to from weight". Two may be a phrase. */
+  private Optional<FieldList> ending(String line) {
+    List<String> words = split(line, SEPARATORS.getLast());
+    List<String> last = words.subList(Math.max(0, words.size() - declared.count()), words.size());
+    return declared.count() > 2
+            && hasNamesAlone(String.join(" ", last))
+            && !OTHER_LABEL.matcher(String.join(" ", words) + ":").lookingAt()
+        ? Optional.of(new FieldList(entries(last), false, true))
+        : Optional.empty();
   }
 
   /** The text, and those pieces of it that may be a list by themselves. */
