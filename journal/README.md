@@ -78,6 +78,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](decisions/placement.md) | How many partitions, and where their backups go |
 | [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
 | [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
 | [storage](decisions/storage.md) | Keeping every part on two hosts |
@@ -148,6 +149,7 @@ started from. They are not in this repository, and figures from them are marked 
 | records of runs | |
 | --- | --- |
 | [one machine](runs/performance-runs.md) | Earlier builds against each other, one thread, DuckDB and Spark |
+| [loads on 64 machines](runs/loads-on-64-machines.md) | Loads as tasks beside `4719ff91` and the limit, and what is left |
 | [many machines](runs/scale-runs.md) | 200 machines and 1,000 nodes |
 | [sharing](runs/sharing-runs.md) | Hubs, little memory, forty analysts and lookups |
 
