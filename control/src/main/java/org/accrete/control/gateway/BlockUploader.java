@@ -1,5 +1,4 @@
 package org.accrete.control.gateway;
-import org.accrete.core.storage.DurablePart;
 
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;

@@ -102,7 +102,7 @@ final class RangePull {
 
   /** Inputs whose holders have changed are asked for afresh. */
   @SuppressWarnings("ReferenceEquality") // An order is replaced whenever it changes.
- void follow(PassOrder next) {
+  void follow(PassOrder next) {
     PassOrder before = pass;
     pass = next;
     for (int input = 0; next != before && input < positions.length; input++) {

@@ -94,7 +94,9 @@ final class LoadDrills {
     cluster.assertAtMost("rows that are stored twice", mostRowsOfATable(cluster) - job.rows(), 0);
     cluster.finish(undisturbed);
     boolean hasAHub =
-        job.inputs().values().stream().flatMap(List::stream).anyMatch(row -> row.getFirst().equals(Value.of(-1)));
+        job.inputs().values().stream()
+            .flatMap(List::stream)
+            .anyMatch(row -> row.getFirst().equals(Value.of(-1)));
     cluster.assertAtMost("passes that missed the hub", hasAHub && !sawHubs[0] ? 1 : 0, 0);
 
     for (FaultType fault : cluster.random().shuffled(FAULTS).subList(0, FAULTS_IN_A_DRILL)) {
