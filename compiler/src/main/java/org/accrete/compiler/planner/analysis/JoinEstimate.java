@@ -37,10 +37,7 @@ public final class JoinEstimate {
             .toList();
     List<Goal> waiting = new ArrayList<>(body);
     while (true) {
-      Optional<Goal> next =
-          waiting.stream()
-              .filter(goal -> distinct.keySet().containsAll(goal.reads()))
-              .min(Comparator.comparing(Goal::multiplies).thenComparingDouble(this::fanOut));
+      Optional<Goal> next = leastFanOut(waiting);
       if (next.isEmpty()) {
         return;
       }
@@ -48,6 +45,19 @@ public final class JoinEstimate {
       waiting.removeIf(goal -> goal.restates(next.get()));
       apply(next.get());
     }
+  }
+
+  /** Of the goals that are ready. Those that cannot multiply the rows come first. */
+  private Optional<Goal> leastFanOut(List<Goal> waiting) {
+    record Option(Goal goal, double fanOut) {}
+    List<Goal> ready =
+        waiting.stream().filter(goal -> distinct.keySet().containsAll(goal.reads())).toList();
+    boolean allMultiply = ready.stream().allMatch(Goal::multiplies);
+    return ready.stream()
+        .filter(goal -> allMultiply || !goal.multiplies())
+        .map(goal -> new Option(goal, fanOut(goal)))
+        .min(Comparator.comparingDouble(Option::fanOut))
+        .map(Option::goal);
   }
 
   public double rows() {

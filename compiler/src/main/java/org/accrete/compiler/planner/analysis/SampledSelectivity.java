@@ -40,14 +40,14 @@ public final class SampledSelectivity {
    */
   public static Optional<Double> of(
       Goal goal, List<Goal> body, Function<String, Optional<RelationStats>> tables) {
-    if (goal.variables().isEmpty()
-        || (goal instanceof Goal.Match && !Lists.hasRepeats(goal.binds()))) {
+    List<Register> variables = goal.variables();
+    if (variables.isEmpty() || (goal instanceof Goal.Match && !Lists.hasRepeats(goal.binds()))) {
       return Optional.empty();
     }
     return Lists.ofKind(Goal.Match.class, goal instanceof Goal.Match ? List.of(goal) : body)
         .stream()
         .map(Goal.Match::atom)
-        .filter(atom -> atom.variables().containsAll(goal.variables()))
+        .filter(atom -> atom.variables().containsAll(variables))
         .flatMap(atom ->
             tables
                 .apply(atom.relation())

@@ -3,6 +3,7 @@ package org.accrete.compiler.planner.logical;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -242,6 +243,15 @@ public sealed interface Goal {
   }
 
   static List<Register> boundBy(List<Goal> goals) {
-    return goals.stream().flatMap(goal -> goal.binds().stream()).distinct().toList();
+    return List.copyOf(boundSet(goals));
+  }
+
+  /** The same, for asking about many variables. */
+  static Set<Register> boundSet(List<Goal> goals) {
+    Set<Register> bound = LinkedHashSet.newLinkedHashSet(goals.size());
+    for (Goal goal : goals) {
+      bound.addAll(goal.binds());
+    }
+    return bound;
   }
 }

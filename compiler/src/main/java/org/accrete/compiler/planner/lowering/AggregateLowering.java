@@ -334,19 +334,10 @@ final class AggregateLowering {
    * then share their groups, and are derived side by side.
    */
   private Atom groupsOf(Body.Aggregate aggregate, List<Goal> settled, Body whole) {
-    List<Goal> written = settled.stream().filter(whole.goals()::contains).toList();
-    List<Goal> independent = Goal.evaluable(written);
-    boolean onlyNamesResults =
-        Lists.without(written, independent).stream()
-            .allMatch(goal -> goal instanceof Goal.Define(_, Register _));
     Clause asking =
         lowering.clause(
             Atom.of("", aggregate.group()),
-            !lowering.isCheck()
-                    && onlyNamesResults
-                    && Goal.boundBy(independent).containsAll(aggregate.group())
-                ? independent
-                : settled);
+            lowering.isCheck() ? settled : withoutEarlierAggregates(aggregate, settled, whole));
     return groupsByClause.computeIfAbsent(
         asking,
         _ -> {
@@ -354,6 +345,18 @@ final class AggregateLowering {
           scope.define(Definition.of(Merge.SET, List.of(named)));
           return named.head();
         });
+  }
+
+  private static List<Goal> withoutEarlierAggregates(
+      Body.Aggregate aggregate, List<Goal> settled, Body whole) {
+    List<Goal> written = settled.stream().filter(whole.goals()::contains).toList();
+    List<Goal> independent = Goal.evaluable(written);
+    boolean onlyNamesResults =
+        Lists.without(written, independent).stream()
+            .allMatch(goal -> goal instanceof Goal.Define(_, Register _));
+    return onlyNamesResults && Goal.boundBy(independent).containsAll(aggregate.group())
+        ? independent
+        : settled;
   }
 
   private Results results(Body.Aggregate aggregate, List<Goal> groups) {

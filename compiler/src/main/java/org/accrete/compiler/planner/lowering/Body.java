@@ -3,6 +3,7 @@ package org.accrete.compiler.planner.lowering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Expressions;
@@ -171,7 +172,7 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
   }
 
   /** Without {@code v = alias}, for each alias that only the opposite definition can bind. */
-  Body withoutAliasesOf(Register variable, List<Register> bound) {
+  Body withoutAliasesOf(Register variable, Set<Register> bound) {
     Body rest = this;
     for (Goal goal : goals) {
       if (goal instanceof Goal.Define(Register left, Register alias)

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
@@ -155,7 +156,7 @@ public final class RuleLowering {
     if (!isCheck && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
       return List.of(new Partial(branch.and(body.goals().toArray(Goal[]::new)), Body.EMPTY));
     }
-    List<Register> bound = Goal.boundBy(branch.goals());
+    Set<Register> bound = Goal.boundSet(branch.goals());
     for (Goal goal : body.goals()) {
       if (bound.containsAll(goal.reads())) {
         Body rest = body.without(goal);
