@@ -45,7 +45,7 @@ class Job:
         self.cpu_seconds = sum(suite.cost.cpu_seconds for suite in suites) / copies
         self.seconds = sum(suite.cost.seconds for suite in suites) / copies
         if self.lane is Lane.COMPUTE:
-            longest = max(suite.cost.longest_test_seconds for suite in suites)
+            longest = max(suite.cost.longest_silence for suite in suites)
             self.seconds = max(self.cpu_seconds / threads, min(longest, self.cpu_seconds))
         self.current: Suite | None = None
         self.closed: list[Suite] = []
@@ -114,6 +114,8 @@ class Job:
             young = min(4096, 256 * self.threads)
             flags += [f"-Xmn{young}m", f"-Xms{young + 512}m", f"-Xmx{young + 12288}m"]
             flags += [f"-XX:ParallelGCThreads={min(6, self.threads)}"]
+            # As in a node. Each planted flaw has the whole system compiled once more.
+            flags += ["-XX:FreqInlineSize=70", "-XX:InlineSmallCode=700"]
             flags += ["-XX:+UseTransparentHugePages", "-XX:ReservedCodeCacheSize=1g"]
         else:
             flags += ["-Xms256m", "-Xmx12g"]
@@ -149,15 +151,18 @@ class Job:
         # Time spent waiting for a processor is no sign of a hang.
         wanted = self.lane is Lane.COMPUTE and processes.runnable_threads(members)
         self.silent_seconds += min(seconds, used / wanted) if wanted else seconds
+        cost = self.outcomes[self.current or self.suites[0]].cost
+        cost.longest_silence = max(cost.longest_silence, self.silent_seconds)
         if self.silent_seconds > self.patience_seconds() and not self.hang:
             self.hang = f"no test began or ended for {self.silent_seconds:.0f} s\n{self.stacks()}"
             self.kill()
 
     def patience_seconds(self) -> float:
         suite = self.current or self.suites[0]
-        expected = suite.cost.longest_test_seconds
-        if self.lane is Lane.COMPUTE and self.copies == 1:
-            expected = max(expected, suite.cost.cpu_seconds / self.threads)
+        expected = suite.cost.longest_silence
+        if self.lane is Lane.COMPUTE:
+            # It may have had more threads when it was recorded.
+            expected = max(expected, suite.cost.cpu_seconds / self.threads / 2)
         patience = max(LEAST_PATIENCE_SECONDS * (1 if suite.is_recorded else 2), 3 * expected)
         return patience * (1 if len(processes.CORES) >= 6 else 4)
 
@@ -210,8 +215,7 @@ class Job:
         elif event == "started":
             self.running[name] = at
         else:
-            seconds = at - self.running.pop(name, at)
-            outcome.cost.longest_test_seconds = max(outcome.cost.longest_test_seconds, seconds)
+            self.running.pop(name, None)
             if event == "passed":
                 outcome.passed += 1
             elif event == "skipped":
@@ -250,7 +254,6 @@ class Job:
         else:
             rest = []
             if first.module == "bin":
-                self.running[first.name] = self.started_at
                 self.note(now, "passed", first.name, "")
         self.share_costs(now)
         return type(self)(rest, self.threads, self.copies) if rest else None

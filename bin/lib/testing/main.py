@@ -116,8 +116,9 @@ def summarise(outcomes: dict[Suite, Outcome], logs: Path, began: float) -> bool:
         print("\n".join(f"  - {reason}" for reason in sorted(set(skipped))))
     failed = [(suite, *each) for suite, outcome in outcomes.items() for each in outcome.failed]
     for suite, outcome in outcomes.items():
-        if suite.pattern and not (outcome.passed or outcome.failed or outcome.skipped):
-            failed.append((suite, suite.pattern, "no test has such a name"))
+        is_empty = not (outcome.passed or outcome.failed or outcome.skipped)
+        if is_empty and (suite.pattern or suite.is_java):
+            failed.append((suite, suite.pattern, "no such test was found"))
     for suite, name, detail in failed:
         print(f"FAILED {suite.key} {name[:200]}: {' '.join(detail.splitlines()[:3])[:400]}")
     passed = sum(outcome.passed for outcome in outcomes.values())

@@ -32,7 +32,7 @@ def plan(suites: list[Suite], cores: int) -> list[Job]:
         else:
             copies = 1
             if batch[0].is_java and len(batch) == 1 and batch[0].is_recorded:
-                seconds = max(half_the_time(suites), 2 * cost.longest_test_seconds)
+                seconds = max(half_the_time(suites), 2 * cost.longest_silence)
                 copies = max(1, min(math.ceil(cost.seconds / seconds), cores // 4))
             jobs += [Job(batch, 4 if cores >= 12 else 2, copies) for _ in range(copies)]
     return sorted(jobs, key=lambda job: -job.seconds)

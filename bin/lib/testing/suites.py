@@ -27,7 +27,8 @@ class Lane(Enum):
 class Cost:
     seconds: float = 0
     cpu_seconds: float = 0
-    longest_test_seconds: float = 0
+    # Seconds in which no test began or ended, less those spent waiting for a processor.
+    longest_silence: float = 0
     megabytes: float = 0
 
 
@@ -58,7 +59,8 @@ def discover() -> list[Suite]:
         sources = ROOT / module / "src/test/java"
         for file in sorted(sources.rglob("*.java")):
             text = file.read_text(encoding="utf-8")
-            if file.stem.endswith("Test") or IS_TEST.search(text):
+            is_base = f"abstract class {file.stem} " in text
+            if not is_base and (file.stem.endswith("Test") or IS_TEST.search(text)):
                 target = ".".join(file.relative_to(sources).with_suffix("").parts)
                 suites.append(Suite(module, target, target.split(".", 3)[-1], lane(target, text)))
     for file in sorted((ROOT / PYTHON_CLIENT / "tests").glob("test_*.py")):
@@ -109,8 +111,8 @@ def read_costs() -> dict[str, Cost]:
 
 
 def write_costs(costs: dict[str, Cost], file: Path) -> None:
-    lines = ["# suite\tseconds\tprocessor seconds\tlongest test\tMB. See bin/test --record."]
+    lines = ["# suite\tseconds\tprocessor seconds\tlongest silence\tMB. See bin/test --record."]
     for key, cost in sorted(costs.items()):
-        times = f"{cost.seconds:.1f}\t{cost.cpu_seconds:.1f}\t{cost.longest_test_seconds:.1f}"
+        times = f"{cost.seconds:.1f}\t{cost.cpu_seconds:.1f}\t{cost.longest_silence:.1f}"
         lines.append(f"{key}\t{times}\t{cost.megabytes:.0f}")
     file.write_text("\n".join(lines) + "\n")
