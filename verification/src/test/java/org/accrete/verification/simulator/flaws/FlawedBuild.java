@@ -96,8 +96,12 @@ final class FlawedBuild implements AutoCloseable {
             .redirectOutput(output.toFile())
             .start();
     try {
-      if (!process.waitFor(MOST_SECONDS_APART, TimeUnit.SECONDS)) {
-        return Optional.of("it never ends");
+      while (!process.waitFor(MOST_SECONDS_APART, TimeUnit.SECONDS)) {
+        // At a low priority, it may only have been waiting for a processor.
+        if (process.info().totalCpuDuration().stream()
+            .anyMatch(used -> used.toSeconds() >= MOST_SECONDS_APART / 2)) {
+          return Optional.of("it never ends");
+        }
       }
     } finally {
       process.destroyForcibly();
