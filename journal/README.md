@@ -124,6 +124,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [drills](decisions/drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [transcripts](decisions/transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
 | [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
+| [the tests' time](decisions/test-time.md) | One queue for all tests, priorities, hangs, and a faster planner for long rules |
 | [strict checks](decisions/strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
 | [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |

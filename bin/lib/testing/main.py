@@ -83,6 +83,9 @@ def run(waiting: list[Job], outcomes: dict[Suite, Outcome], logs: Path, began: f
                 watched, idle_cores = watched + seconds, (idle - was_idle) / seconds
                 for job in running:
                     job.watch(members.get(str(job.events_file), []), seconds)
+                    if job.lane is Lane.COMPUTE:
+                        cores = schedule.cores_for_computing(running, processes.CORES)
+                        processes.confine(job.members, cores)
             if watched - reported >= SECONDS_BETWEEN_REPORTS:
                 reported = watched
                 names = " ".join((j.current or j.suites[0]).name.split(".")[-1] for j in running)

@@ -55,12 +55,21 @@ def by_job() -> dict[str, list[Process]]:
 
 
 def runnable_threads(processes: list[Process]) -> int:
-    count = 0
+    return sum(") R " in read(t / "stat") for process in processes for t in threads_of(process))
+
+
+def confine(processes: list[Process], cores: set[int]) -> None:
     for process in processes:
-        with contextlib.suppress(OSError):
-            threads = Path(f"/proc/{process.pid}/task").iterdir()
-            count += sum(") R " in read(thread / "stat") for thread in threads)
-    return count
+        for thread in threads_of(process):
+            with contextlib.suppress(OSError):
+                os.sched_setaffinity(int(thread.name), cores)
+
+
+def threads_of(process: Process) -> list[Path]:
+    try:
+        return list(Path(f"/proc/{process.pid}/task").iterdir())
+    except OSError:
+        return []
 
 
 def command_line(pid: int) -> str:

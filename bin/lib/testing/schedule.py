@@ -3,6 +3,7 @@
 Jobs that watch a clock run at normal priority, and so few at once that they never fill the machine.
 Jobs that only compute fill the rest. Of those, the few that divide among many threads have the
 lowest priority, so that they end last, with every core busy. Otherwise the longest start first.
+A job that measures time runs beside no other that has a clock, and has 16 cores to itself, or all.
 """
 
 from __future__ import annotations
@@ -16,6 +17,7 @@ from suites import Lane, Suite
 # Short suites share a process, for about this long, since a JVM spends seconds on starting.
 BATCH_SECONDS = 40
 SHARE_WITH_A_CLOCK = 0.75
+CORES_FOR_MEASURING = 16
 
 
 def plan(suites: list[Suite], cores: int) -> list[Job]:
@@ -59,13 +61,25 @@ def cores_wanted(job: Job) -> float:
     return max(1.5, job.cpu_seconds / max(job.seconds, 1))
 
 
+def cores_for_computing(running: list[Job], cores: set[int]) -> set[int]:
+    is_measuring = any(job.lane is Lane.ALONE for job in running)
+    return set(sorted(cores)[CORES_FOR_MEASURING if is_measuring else 0 :])
+
+
 def next_job(
     waiting: list[Job], running: list[Job], cores: int, megabytes: float, idle_cores: float
 ) -> Job | None:
     if not running:
         return min(waiting, key=lambda job: job.lane is Lane.ALONE)
+    has_spare_cores = cores >= 1.5 * CORES_FOR_MEASURING
     if any(job.lane is Lane.ALONE for job in running):
-        return None
+        if not has_spare_cores:
+            return None
+        waiting = [job for job in waiting if job.lane is Lane.COMPUTE]
+        idle_cores = 0
+    elif has_spare_cores and all(job.lane is not Lane.CLOCK for job in waiting + running):
+        if alone := [job for job in waiting if job.lane is Lane.ALONE]:
+            return alone[0]
     free_megabytes = megabytes - sum(max(job.megabytes, job.used_megabytes) for job in running)
     for lane, is_wide in ((Lane.CLOCK, False), (Lane.COMPUTE, True), (Lane.COMPUTE, False)):
         job = next((job for job in waiting if (job.lane, job.is_wide) == (lane, is_wide)), None)
@@ -77,6 +91,7 @@ def next_job(
         if lane is Lane.CLOCK:
             # Most begin by starting a cluster, which is when they need most.
             fits = wanted + cores_wanted(job) <= SHARE_WITH_A_CLOCK * cores and quiet_seconds > 1
+            fits |= len(beside) < cores / 2 < idle_cores and quiet_seconds > 10
         else:
             fits = is_wide or wanted < cores / 2 or (idle_cores >= 1 and quiet_seconds > 2)
         if fits or not beside:

@@ -93,11 +93,16 @@ class RunnerTest(unittest.TestCase):
             jobs = schedule.plan(everything, cores)
             self.assertEqual(set(everything), {suite for each in jobs for suite in each.suites})
 
-    def test_a_job_that_measures_time_runs_alone(self) -> None:
-        alone = Job([Suite("core", "", "", Lane.ALONE)], 1)
-        other = Job([Suite("core", "", "", Lane.COMPUTE)], 1)
-        self.assertIsNone(schedule.next_job([alone], [other], 32, 1e6, 31))
-        self.assertIsNone(schedule.next_job([other], [alone], 32, 1e6, 31))
+    def test_a_job_that_measures_time_has_its_cores_to_itself(self) -> None:
+        alone, clock, compute = (
+            Job([Suite("core", "", "", lane)], 1) for lane in (Lane.ALONE, Lane.CLOCK, Lane.COMPUTE)
+        )
+        for cores, other in ((32, clock), (16, compute)):
+            self.assertIsNone(schedule.next_job([alone], [other], cores, 1e6, cores - 1))
+            self.assertIsNone(schedule.next_job([other], [alone], cores, 1e6, cores - 1))
+        self.assertIs(alone, schedule.next_job([alone], [compute], 32, 1e6, 0))
+        self.assertEqual(16, len(schedule.cores_for_computing([alone, compute], set(range(32)))))
+        self.assertEqual(32, len(schedule.cores_for_computing([compute], set(range(32)))))
 
 
 if __name__ == "__main__":

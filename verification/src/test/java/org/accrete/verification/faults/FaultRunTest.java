@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * One fault of each kind, on six processes under eight clients. It times queries by the wall clock,
- * and would blame a crash for the time that other tests take from it, so {@code bin/test} runs it
- * alone.
+ * and would blame a crash for the time that other tests take from it, so {@code bin/test} gives it
+ * cores of its own.
  */
 @Tag("alone")
 class FaultRunTest {

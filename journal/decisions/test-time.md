@@ -1,0 +1,52 @@
+# The time that the tests take
+
+`bin/test` took 2,598 s on 32 cores at `4719ff91`, and one run that hung said nothing about where. The aim was 20 minutes, with no test, seed or limit
+removed or eased. All figures below are single runs on six cores of a busy 32-core machine, unless they say otherwise.
+
+## Where the time went
+
+Maven ran the modules in turn, and five classes at a time in no useful order. `CyclicDefinitionsTest` ran alone for the last seven minutes. `FaultRunTest` then ran alone too.
+
+| tests | processor seconds | how that is known |
+| --- | --- | --- |
+| `DrillsTest`, `SimulationTest`, `PlantedFlawsTest` | 12,500 | scaled from samples |
+| the other simulations, and comparisons with the reference evaluator | 4,500 | mostly measured |
+| end-to-end and Python tests | 10,000 to 15,000 | a third measured |
+| the tests of all other modules | 1,700 | measured |
+
+So the suite needs 15 to 19 minutes of 32 busy cores. A schedule can only approach that, and processor time is now the limit.
+
+## The schedule
+
+| option | verdict |
+| --- | --- |
+| More Surefire forks, ordered by run time | Not tried. Modules would still wait for each other, forks have one priority, and Python is outside it. |
+| One queue of processes, in `bin/lib/testing` | Chosen. It uses JUnit's launcher and pytest, and Maven only builds. |
+| Splitting a class by a hash of its tests' names | Not tried. Jobs claim each test by creating a file instead, which balances them, and lets a new job go on after a hang or a crash. |
+
+Simulations never look at a clock, so they run at the lowest priorities and fill what tests with timeouts leave. The three largest get many threads and `SCHED_IDLE`, so that
+the work left at the end is the work that divides best. `FaultRunTest` gets 16 cores while they finish on the others.
+
+The first version let tests with timeouts fill every core. `DailyLoopTest` then failed, because a query was still queued when its limit of two seconds passed. They are now held to
+three quarters of the cores, by their recorded use, and start a second apart. A fluid model of this schedule on 32 cores, with high guesses for the unmeasured tests,
+ends after 1,217 s with no core idle, and the quick tier after 202 s. Installing and building come before that.
+
+A starved simulation is not a hung one. The runner's clock for a silent job therefore advances only by the share of processor time that its runnable threads received.
+For the same reason, a flawed build now counts as never ending only after it has also used a minute of processor time.
+
+## Less work
+
+| change | gain |
+| --- | --- |
+| The planner lists an expression's variables without copying it, and counts their uses once for each step. | The copying was 28% of `CyclicDefinitionsTest` and 40% of `PlannedErrorsTest`. One of the latter's tests went from 56 s to 5 s. |
+| An error check no longer searches lists of goals for a result that it never used. | That was a third of the longest test of `CyclicDefinitionsTest`. With both changes the class took 316 s, and `PlannedErrorsTest` 120 s. On 32 loaded cores they had taken 747 s and 393 s. |
+| Drills decode the simulated log once, and not at each look. | It was 18% of the first 25 drills. Five other drills and random seeds gain nothing. |
+| Simulations are compiled with a node's smaller inlining limits. | 14 planted flaws took 248 processor seconds instead of 351. Each flaw has the whole system compiled again. |
+
+With and without these changes, 120 random seeds gave the same counters and the same 5,613,340 events, and so did four drills.
+
+## What did not pay
+
+- With only the quick compiler, the 14 flaws took 204 processor seconds, but the longest took 45 s instead of 32. Higher thresholds for the optimising compiler gained nothing (261).
+- I expected the simulator to have a hot spot. It has none: a seed with faults costs about 1.1 s, and the largest item is reading records by reflection, at 5%.
+- End-to-end tests mostly start JVMs: about 7 processor seconds for a node and 1 for a command. `Shell.until` polls without a pause, but polling less often could miss a passing state, so it stays.
