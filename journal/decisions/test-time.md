@@ -40,7 +40,7 @@ For the same reason, a flawed build now counts as never ending only after it has
 | --- | --- |
 | The planner lists an expression's variables without copying it, and counts their uses once for each step. | The copying was 28% of `CyclicDefinitionsTest` and 40% of `PlannedErrorsTest`. One of the latter's tests went from 56 s to 5 s. |
 | An error check no longer searches lists of goals for a result that it never used. | That was a third of the longest test of `CyclicDefinitionsTest`. With both changes the class took 316 s, and `PlannedErrorsTest` 120 s. On 32 loaded cores they had taken 747 s and 393 s. |
-| Drills decode the simulated log once, and not at each look. | It was 18% of the first 25 drills. Five other drills and random seeds gain nothing. |
+| Drills decode the simulated log once, and not at each look. | It was 18% of the first 25 drills. Four other drills and random seeds gain nothing. |
 | Simulations are compiled with a node's smaller inlining limits. | 14 planted flaws took 248 processor seconds instead of 351. Each flaw has the whole system compiled again. |
 
 With and without these changes, 120 random seeds gave the same counters and the same 5,613,340 events, and so did four drills.
