@@ -40,7 +40,7 @@ final class FullSizeCommand implements Runnable {
       description = "When no machine slows or pauses: ${COMPLETION-CANDIDATES}.")
   private FullSizeRun.Steady steady = FullSizeRun.Steady.NEVER;
 
-  @Option(names = "--trace", description = "Also print what the leader decided, and when.")
+  @Option(names = "--trace", description = "Also print what the leader decides, and the table so far.")
   private boolean trace;
 
   @Override

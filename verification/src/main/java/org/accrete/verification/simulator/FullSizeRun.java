@@ -51,6 +51,7 @@ import org.accrete.workloads.direct.OutputDigest;
 final class FullSizeRun implements AutoCloseable {
   private static final int BLOCKS_PER_NODE = 18;
   private static final long PATIENCE = 7200 * SECOND;
+  private static final long BETWEEN_REPORTS = 60 * SECOND;
   private static final LatencyModel WIRES =
       new LatencyModel(
           20 * MICROSECOND,
@@ -271,8 +272,12 @@ final class FullSizeRun implements AutoCloseable {
   }
 
   private <T> T await(CompletableFuture<T> work) {
-    if (!timeline.runUntil(work::isDone, PATIENCE)) {
-      throw new AssertionError("still waiting for " + client.waiting());
+    long deadline = timeline.now() + PATIENCE;
+    while (!timeline.runUntil(work::isDone, BETWEEN_REPORTS)) {
+      timeline.log(meter.end("so far").toString());
+      if (timeline.now() > deadline) {
+        throw new AssertionError("still waiting for " + client.waiting());
+      }
     }
     return work.join();
   }
