@@ -8,7 +8,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code bin/simulate full-size}. At its defaults it takes about half an hour, and 3 GB. */
+/** {@code bin/simulate full-size}. At its defaults it takes 3 GB, and may take an hour. */
 @Command(
     name = "full-size",
     mixinStandardHelpOptions = true,
@@ -40,7 +40,9 @@ final class FullSizeCommand implements Runnable {
       description = "When no machine slows or pauses: ${COMPLETION-CANDIDATES}.")
   private FullSizeRun.Steady steady = FullSizeRun.Steady.NEVER;
 
-  @Option(names = "--trace", description = "Also print what the leader decides, and the table so far.")
+  @Option(
+      names = "--trace",
+      description = "Also print what the leader decides, and the table so far.")
   private boolean trace;
 
   @Override
