@@ -47,7 +47,7 @@ class SlowSourcesTest {
   }
 
   @Test
-  void aSlowSourceDoesNotHoldTheWholeWindow() throws IOException {
+  void aStalledSourceDoesNotHoldTheWholeWindow() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
     cluster.place(2, 1);
     Processors processors = cluster.chargeForFrames();
@@ -55,14 +55,15 @@ class SlowSourcesTest {
     List<Part> parts = Stream.generate(() -> cluster.invent(500 * CHUNK_BYTES)).limit(7).toList();
     cluster.staged.addAll(parts.stream().map(Part::table).toList());
     cluster.announce();
-    processors.speed = node -> node.equals(slow) ? 0.05 : 1;
+
     var _ = parts.stream().skip(1).map(part -> cluster.publish(0, part)).toList();
     cluster.runFor(1);
-    long before = processors.chunks;
+    processors.speed = node -> node.equals(slow) ? 0 : 1;
+    cluster.runForNanos(SECOND / 2);
 
-    cluster.await(cluster.publish(1, parts.getFirst()));
+    var published = cluster.publish(1, parts.getFirst());
+    cluster.runFor(2);
 
-    long fromSlow = processors.chunks - before - 500;
-    assertTrue(fromSlow < 100, fromSlow + " chunks of the slow source went first");
+    assertTrue(published.isDone());
   }
 }

@@ -9,12 +9,15 @@ import org.accrete.core.env.NodeId;
 final class SourceShares {
   private static final int LEAST_CHUNKS = 4;
 
+  /** Even a lone source leaves room for the next. */
+  private static final int MOST_CHUNKS = 48;
+
   private final Map<NodeId, Integer> held = new HashMap<>();
   private final int share;
 
   SourceShares(int windowChunks, List<Download> downloads) {
     downloads.forEach(each -> count(each, each.window()));
-    share = Math.max(LEAST_CHUNKS, windowChunks / Math.max(1, held.size()));
+    share = Math.clamp(windowChunks / Math.max(1, held.size()), LEAST_CHUNKS, MOST_CHUNKS);
   }
 
   /** As {@link Download#advance}, within the share of the download's source. */
