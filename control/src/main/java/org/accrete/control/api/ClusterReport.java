@@ -86,8 +86,8 @@ public record ClusterReport(
             sickness.reason(),
             sickness.relieved()
                 ? "The others do its work until it recovers"
-                : "The cluster cannot spare it now, so queries wait for it; mend it, or add a"
-                    + " node");
+                : "Queries wait for it. If that lasts, the cluster cannot spare it; mend it, or add"
+                    + " a node");
   }
 
   private List<String> coordinatorsHosts() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It never takes another node's word: a suspicion only makes the leader probe for itself, both
  * the accused and the accuser. A member is lost if the leader's connection to it is refused, if it
  * stays silent to the leader too, or if it answers the leader but not its peers. The nodes of
- * {@link SlowHostDetector} are given longer.
+ * {@link SlowHostDetector} are given longer, as are silent ones with an {@link EvictionGrace}.
  *
  * <p>It takes up only as many suspicions as its {@link ProbeRateLimiter} has room for. The others
  * are repeated for as long as they are true, and nobody is lost without having been probed.
@@ -63,6 +63,9 @@ final class FailureDetector {
     boolean accused;
     boolean replaced;
 
+    /** Its failure timeout has passed, and only its {@link EvictionGrace} keeps it a member. */
+    boolean awaited;
+
     Suspect(long now) {
       probedSince = now;
       silentSince = now;
@@ -75,6 +78,7 @@ final class FailureDetector {
   private final ControlSender sender;
   private final AdaptiveTimeout timeout;
   private final Map<NodeId, AdaptiveTimeout> timeoutByNode = new TreeMap<>();
+  private final EvictionGrace grace;
   private final SlowHostDetector hosts;
   private final PartialNetworkPartitions networkPartitions;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
@@ -90,7 +94,9 @@ final class FailureDetector {
       Supplier<ClusterView> view,
       HeartbeatSettings timings,
       Scheduler scheduler,
-      ControlSender sender) {
+      ControlSender sender,
+      EvictionGrace grace) {
+    this.grace = grace;
     this.view = view;
     this.timings = timings;
     this.clock = new PauseFreeClock(scheduler, timings);
@@ -191,7 +197,12 @@ final class FailureDetector {
     if (suspect != null) {
 
       long waited = clock.nanos() - suspect.probedSince;
-      timeout.observe(waited, clock.nanos());
+      if (suspect.awaited) {
+        // As in evictedWrongly, that says nothing of the others.
+        grace.returned(node, clock.nanos() - suspect.silentSince, clock.nanos());
+      } else {
+        timeout.observe(waited, clock.nanos());
+      }
       if (waited > timings.suspicionNanos()) {
         networkPartitions.forget(node);
       }
@@ -215,6 +226,11 @@ final class FailureDetector {
 
   boolean isSuspected(NodeId node) {
     return suspects.containsKey(node) || unasked.contains(node);
+  }
+
+  /** Whether the node would have been evicted by now, but for its {@link EvictionGrace}. */
+  boolean isAwaited(NodeId node) {
+    return Optional.ofNullable(suspects.get(node)).filter(suspect -> suspect.awaited).isPresent();
   }
 
   /** As {@link MembershipManager#silentMembers}. */
@@ -274,7 +290,7 @@ final class FailureDetector {
     if (suspects.entrySet().stream()
         .anyMatch(s ->
             isGone(s.getKey(), s.getValue(), now)
-                || isSilent(s.getKey(), s.getValue(), now, limit))) {
+                || isOutOfTime(s.getKey(), s.getValue(), now, limit))) {
       return suspects.entrySet().stream()
           .flatMap(suspect -> failure(suspect.getKey(), suspect.getValue(), now, limit).stream())
           .toList();
@@ -325,13 +341,27 @@ final class FailureDetector {
         && (silence >= hosts.limitNanos() || !hosts.isSlow(node, now));
   }
 
+  private boolean isOutOfTime(NodeId node, Suspect suspect, long now, long limit) {
+    if (!isSilent(node, suspect, now, limit)) {
+      return false;
+    }
+    suspect.awaited = hasGrace(node, suspect, now - suspect.silentSince, now);
+    return !suspect.awaited;
+  }
+
+  private boolean hasGrace(NodeId node, Suspect suspect, long silentNanos, long now) {
+    return !suspect.replaced && grace.covers(node, silentNanos, now);
+  }
+
   /** Once an epoch must start anyway, those that are nearly out of time go in it too. */
   private Optional<Failure> failure(NodeId node, Suspect suspect, long now, long limit) {
+    long agoNanos = now - suspect.silentSince;
+    long slack = timings.heartbeatNanos();
     if (suspect.refusedAt > now
-        && !isSilent(node, suspect, now, limit - timings.heartbeatNanos())) {
+        && (!isSilent(node, suspect, now, limit - slack)
+            || hasGrace(node, suspect, agoNanos + slack, now))) {
       return Optional.empty();
     }
-    long agoNanos = now - suspect.silentSince;
     return Optional.of(
         suspect.refusedAt <= now
             ? new Failure(node, "node " + node + " died", agoNanos, false)

@@ -92,6 +92,11 @@ final class HandoverScheduler {
     return moving.isEmpty() ? 0 : 1 - 1 / speedUp;
   }
 
+  long epochCostMillis() {
+    policy.setGenerationMillis(meanGenerationMillis(state.all(RunningStage.class)));
+    return (long) policy.costOfAnEpoch();
+  }
+
   NodeId intendedOwner(int partition) {
     return (moving.isEmpty() ? state.view().placement() : target).get(partition).owner();
   }

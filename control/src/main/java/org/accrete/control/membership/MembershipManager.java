@@ -82,8 +82,14 @@ public final class MembershipManager {
     this.rebalancer = rebalancer;
     this.faults = faults;
     this.queriesFitIn = queriesFitIn;
+    TakeoverEstimate takeovers = new TakeoverEstimate(context, workingState, rebalancer);
     this.detector =
-        new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
+        new FailureDetector(
+            state::view,
+            context.timings(),
+            context.scheduler(),
+            context.sender(),
+            new EvictionGrace(takeovers::nanos));
     this.brokenLinks = new BrokenLinks(workingState, detector);
     this.sickNodes = new SickNodes(context, workingState, replicaTracker, rebalancer);
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
@@ -283,8 +289,13 @@ public final class MembershipManager {
     return detector.silentMembers();
   }
 
-  /** As {@link SickNodes#sicknessOf}. */
+  /** As {@link SickNodes#sicknessOf}. A silent node that is being waited for is named too. */
   public Optional<Sickness> sicknessOf(Member member) {
+    if (detector.isAwaited(member.id())) {
+      String reason =
+          "it has been silent for %d s".formatted(detector.silence(member.id()) / 1_000_000_000);
+      return Optional.of(new Sickness(Sickness.Resource.PROCESSOR, reason, false));
+    }
     return sickNodes.sicknessOf(member);
   }
 

@@ -201,6 +201,11 @@ public final class Rebalancer {
     return handovers.wastedFraction();
   }
 
+  /** What an epoch would cost the running stages, if the new owners had their checkpoints. */
+  long epochCostMillis() {
+    return handovers.epochCostMillis();
+  }
+
   /** Whether no partition has yet to move, and no node has yet to return. */
   public boolean isSettled() {
     return moving() == 0

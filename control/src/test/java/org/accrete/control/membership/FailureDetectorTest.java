@@ -2,6 +2,7 @@ package org.accrete.control.membership;
 
 import static org.accrete.control.state.Members.ids;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -22,12 +23,14 @@ class FailureDetectorTest {
   private final ClusterView view = Members.view(Members.of(9, 3, 1));
   private final Set<NodeId> silent = new HashSet<>();
   private final List<NodeId> probed = new ArrayList<>();
+  private long takeoverNanos;
   private final FailureDetector detector =
       new FailureDetector(
           () -> view,
           HeartbeatSettings.DEFAULT,
           clock,
-          new ControlSender((to, _, _) -> probed.add(to)));
+          new ControlSender((to, _, _) -> probed.add(to)),
+          new EvictionGrace((_, _) -> takeoverNanos));
 
   @Test
   void aRefusedConnectionNeedsNoWaitOnceTheRestOfTheHostHasAnswered() {
@@ -69,6 +72,42 @@ class FailureDetectorTest {
     assertEquals(silent, detector.silentMembers());
     detector.heard(Members.id(4));
     assertEquals(Set.of(), detector.silentMembers());
+  }
+
+  @Test
+  void aNodeWithStateIsNamedAtTheTimeoutAndLostOnceWaitingHasCostAsMuchAsItsTakeover() {
+    takeoverNanos = 6_000_000_000L;
+    silent.add(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_200, () -> {}));
+    assertTrue(detector.isAwaited(Members.id(4)));
+    assertEquals(ids(), run(4_300, () -> {}));
+    assertEquals(ids(4), run(200, () -> {}));
+  }
+
+  @Test
+  void aRefusalOrAnotherProcessEndsTheWaitAtOnce() {
+    takeoverNanos = 6_000_000_000L;
+    silent.addAll(ids(4, 7));
+    accuse(1, 4);
+    accuse(1, 7);
+    assertEquals(ids(), run(2_000, () -> {}));
+    detector.refused(Members.id(4));
+    assertEquals(ids(4), run(50, () -> {}));
+    detector.forget(Members.id(4));
+    detector.replaced(Members.id(7));
+    assertEquals(ids(7), run(10, () -> {}));
+  }
+
+  @Test
+  void aNodeThatFallsSilentAgainHasOnlyWhatIsLeftOfItsGrace() {
+    takeoverNanos = 6_000_000_000L;
+    silent.add(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(5_000, () -> {}));
+    detector.heard(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(4), run(1_200, () -> {}));
   }
 
   @Test
