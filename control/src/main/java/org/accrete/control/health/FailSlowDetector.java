@@ -136,6 +136,15 @@ public final class FailSlowDetector {
         .anyMatch(each -> each.subject.node().equals(node) && each.passedCheckup);
   }
 
+  /** For how long, in all, a sick node has failed its tests, with those that named it. */
+  public long failingNanos(NodeId node) {
+    return inquiries.values().stream()
+        .filter(each -> each.subject.node().equals(node))
+        .mapToLong(each -> each.failingNanos)
+        .max()
+        .orElse(0);
+  }
+
   public void step() {
     long now = clock.nanos();
     if (now >= lookAt) {
@@ -216,6 +225,8 @@ public final class FailSlowDetector {
     private long testAt;
     private boolean hasFailed;
     private boolean passedCheckup;
+    private long checkedAt;
+    private long failingNanos = evidenceNanos;
 
     /** How many tests have failed since the evidence would have sufficed for another resource. */
     private int confirmations;
@@ -229,6 +240,7 @@ public final class FailSlowDetector {
       ailment = member.sickness().map(Sickness::resource);
       relapses = relapses(member.id(), now);
       contradictedSince = now;
+      checkedAt = now;
       testAt = ailment.isPresent() ? now + BETWEEN_CHECKUPS_NANOS : now;
     }
 
@@ -326,6 +338,8 @@ public final class FailSlowDetector {
     private void checkUp(Member member, boolean passed, long now) {
       testAt = now + BETWEEN_CHECKUPS_NANOS;
       passedCheckup = passed;
+      failingNanos += passed ? 0 : now - checkedAt;
+      checkedAt = now;
       if (!passed) {
         contradictedSince = now;
       } else if (now - contradictedSince

@@ -91,7 +91,7 @@ public final class MembershipManager {
             context.sender(),
             new EvictionGrace(takeovers::nanos));
     this.brokenLinks = new BrokenLinks(workingState, detector);
-    this.sickNodes = new SickNodes(context, workingState, replicaTracker, rebalancer);
+    this.sickNodes = new SickNodes(context, workingState, replicaTracker, rebalancer, takeovers);
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     this.refusedNodes = new RefusedNodes(context, workingState);
     this.admission = new AdmissionRules(context, state, refusedNodes, this::isKnownToRun);

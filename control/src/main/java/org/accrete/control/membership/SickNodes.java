@@ -43,6 +43,7 @@ final class SickNodes implements FailSlowDetector.Listener {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final Rebalancer rebalancer;
+  private final TakeoverEstimate takeovers;
   private final FailSlowDetector detector;
   private final Map<NodeId, Long> sickSinceMillis = new HashMap<>();
   private final Map<NodeId, Asking> asking = new HashMap<>();
@@ -54,7 +55,9 @@ final class SickNodes implements FailSlowDetector.Listener {
       LeaderContext context,
       WorkingState workingState,
       ReplicaTracker replicaTracker,
-      Rebalancer rebalancer) {
+      Rebalancer rebalancer,
+      TakeoverEstimate takeovers) {
+    this.takeovers = takeovers;
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -153,6 +156,7 @@ final class SickNodes implements FailSlowDetector.Listener {
       } else if (!sickness.relieved()
           && !detector.isRecovering(member.id())
           && !awaitsHostmates(member)
+          && hasOutlastedItsTakeover(member.id(), sickness)
           && rebalancer.canDoWithout(member.id())
           && areBackupsReady(member.id())) {
         workingState.put(member.withSickness(Optional.of(sickness.withRelieved(true))));
@@ -201,6 +205,14 @@ final class SickNodes implements FailSlowDetector.Listener {
         context.consensus().handOver(fit.get(handovers++ % fit.size()));
       }
     }
+  }
+
+  /** Processors are often taken for only some seconds, and a takeover would then not pay. */
+  private boolean hasOutlastedItsTakeover(NodeId node, Sickness sickness) {
+    long failingNanos = detector.failingNanos(node);
+    return sickness.resource() != Sickness.Resource.PROCESSOR
+        || sickness.reason().equals(Sickness.KEEPS_PAUSING)
+        || failingNanos >= takeovers.nanos(node, failingNanos);
   }
 
   /**

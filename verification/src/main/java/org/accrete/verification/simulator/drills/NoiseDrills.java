@@ -14,7 +14,9 @@ import org.accrete.verification.simulator.FaultType;
 final class NoiseDrills {
 
   static final List<Drill> ALL =
-      List.of(new Drill("BRIEF_SILENCES", DrillSettings.slow(8), NoiseDrills::briefSilences));
+      List.of(
+          new Drill("BRIEF_SILENCES", DrillSettings.slow(8), NoiseDrills::briefSilences),
+          new Drill("BRIEF_SICKNESS", DrillSettings.slow(8), NoiseDrills::briefSickness));
 
   private NoiseDrills() {}
 
@@ -35,6 +37,19 @@ final class NoiseDrills {
               .count(),
           0);
     }
+    cluster.finish(query);
+    cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
+  }
+
+  /** A worker is slow for long enough to be named, but not for a takeover to pay. */
+  private static void briefSickness(DrillCluster cluster) {
+    long query = submitPaths(cluster);
+    long epoch = cluster.state().epoch().number();
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster.advance(15 * SECOND);
+    cluster.inject(FaultType.SLOW_PROCESSORS, victim, 9 * SECOND);
+    cluster.advance(9 * SECOND);
+    cluster.assertAtMost("nodes not named", cluster.state().view().isWell(victim) ? 1 : 0, 0);
     cluster.finish(query);
     cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
   }
