@@ -1,5 +1,7 @@
 package org.accrete.control.health;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -7,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,7 +86,9 @@ public final class FailSlowDetector {
   private final HeartbeatSettings timings;
   private final Scheduler clock;
   private final ControlSender sender;
+  private final BooleanSupplier anyStageRecovers;
   private final Listener listener;
+  private final LinkPartners partners;
   private final long evidenceNanos;
   private final StrainReports strains = new StrainReports();
   private final SlowPairs pairs = new SlowPairs();
@@ -92,6 +98,7 @@ public final class FailSlowDetector {
   private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
   private final Map<NodeId, Recovery> recoveries = new HashMap<>();
   private final long startNanos;
+  private Map<NodeId, NodeId> worstPeers = Map.of();
   private long nextTest;
   private long lookAt;
 
@@ -102,6 +109,7 @@ public final class FailSlowDetector {
       Scheduler clock,
       ControlSender sender,
       long firstTest,
+      BooleanSupplier anyStageRecovers,
       Listener listener) {
     this.view = view;
     this.timings = timings;
@@ -111,6 +119,8 @@ public final class FailSlowDetector {
     evidenceNanos =
         TIMEOUTS_OF_EVIDENCE
             * Math.max(timings.silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
+    this.anyStageRecovers = anyStageRecovers;
+    partners = new LinkPartners(evidenceNanos);
     nextTest = firstTest;
     startNanos = clock.nanos();
     lookAt = startNanos;
@@ -155,6 +165,7 @@ public final class FailSlowDetector {
       for (Member member : view.get().sick()) {
         member.sickness().ifPresent(sickness -> open(member, sickness.resource(), now));
       }
+      worstPeers = strains.worstPeers();
       Stream.of(Resource.values()).forEach(resource -> openForSuspects(resource, now));
     }
     for (Inquiry inquiry : List.copyOf(inquiries.values())) {
@@ -176,15 +187,34 @@ public final class FailSlowDetector {
             .filter(subject -> subject.resource() == resource && cluster.isWell(subject.node()))
             .map(Subject::node)
             .collect(Collectors.toSet());
-    Map<NodeId, Double> claims = strains.suspects(resource, cluster, now);
+    Map<NodeId, Double> slowdowns = strains.suspects(resource, cluster, now);
+    suspects.put(resource, slowdowns.keySet());
+    Map<NodeId, Double> claims = new TreeMap<>(slowdowns);
+    claims.keySet().removeAll(recent);
     claims.replaceAll((node, slowdown) -> slowdown * waited(new Subject(node, resource), now));
-    suspects.put(resource, claims.keySet());
-    claims.entrySet().stream()
-        .filter(claim -> !recent.contains(claim.getKey()))
-        .sorted(Map.Entry.<NodeId, Double>comparingByValue().reversed())
-        .limit(Math.max(0, mostSuspects(cluster.live().size()) - recent.size()))
-        .flatMap(claim -> cluster.findLive(claim.getKey()).stream())
-        .forEach(member -> open(member, resource, now));
+    int room = mostSuspects(cluster.live().size()) - recent.size();
+    for (NodeId node :
+        claims.keySet().stream().sorted(Comparator.comparing(claims::get).reversed()).toList()) {
+      if (room > 0 && (resource != Resource.LINK || mayTestLink(node, slowdowns, now))) {
+        cluster.findLive(node).ifPresent(member -> open(member, resource, now));
+        room--;
+      }
+    }
+  }
+
+  /**
+   * Of those who wait for a peer that seems slower still, one is tested at a time. A recovery makes
+   * backlogs of its own. But a slow link can also hold it up, so the likeliest one is still tested.
+   */
+  private boolean mayTestLink(NodeId node, Map<NodeId, Double> slowdowns, long now) {
+    double slowdown = slowdowns.getOrDefault(node, 0.0);
+    if (anyStageRecovers.getAsBoolean()) {
+      return slowdown >= Collections.max(slowdowns.values());
+    }
+    NodeId peer = worstPeers.get(node);
+    return peer == null
+        || slowdown >= slowdowns.getOrDefault(peer, 0.0)
+        || partners.take(peer, node, now);
   }
 
   private long waited(Subject subject, long now) {
@@ -264,7 +294,7 @@ public final class FailSlowDetector {
       Resource resource = subject.resource();
       Optional<NodeId> partner =
           resource == Resource.LINK && confirmations == 0
-              ? pairs.partnerOfBlamed(member.id()).or(() -> strains.worstPeer(member.id()))
+              ? pairs.partnerOfBlamed(member.id()).or(() -> takeWorstPeer(member.id(), now))
               : Optional.empty();
       List<NodeId> peers =
           TestRound.choosePeers(
@@ -277,6 +307,11 @@ public final class FailSlowDetector {
       } else {
         clear(now);
       }
+    }
+
+    private Optional<NodeId> takeWorstPeer(NodeId node, long now) {
+      return Optional.ofNullable(worstPeers.get(node))
+          .filter(peer -> !anyStageRecovers.getAsBoolean() && partners.take(peer, node, now));
     }
 
     private void judge(Member member, TestResult result, long now) {

@@ -17,12 +17,12 @@ import org.accrete.core.env.Scheduler;
  */
 final class LinkGauge {
   private static final int FILLER_BYTES = 128 << 10;
-  private static final int MOST_FILLERS = 64;
+
+  /** Four round trips of the growing window. Fewer would measure the delay, and not the rate. */
+  private static final int MOST_FILLERS = 30;
 
   /** The window grows from this as TCP's does, so that little is left queued on a slow link. */
   private static final int FIRST_WINDOW = 2;
-
-  private static final int LARGEST_WINDOW = 32;
 
   private final Scheduler clock;
   private final Network network;
@@ -121,7 +121,7 @@ final class LinkGauge {
         rate =
             Optional.of(dataRate + Speeds.perSecond((long) delivered * FILLER_BYTES, elapsedNanos));
       }
-      int window = Math.min(LARGEST_WINDOW, FIRST_WINDOW + delivered);
+      int window = FIRST_WINDOW + delivered;
       for (; rate.isEmpty() && started < Math.min(MOST_FILLERS, delivered + window); started++) {
         startFiller.run();
       }

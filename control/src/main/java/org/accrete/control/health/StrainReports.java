@@ -1,8 +1,9 @@
 package org.accrete.control.health;
 
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.message.HealthMessage.Strain;
@@ -45,19 +46,23 @@ final class StrainReports {
     return slowdowns;
   }
 
-  /** The other end of the node's slowest link, in either direction. */
-  Optional<NodeId> worstPeer(NodeId node) {
-    Map<NodeId, Double> byPeer = new TreeMap<>();
+  /** For each node, the other end of its slowest link, in either direction. */
+  Map<NodeId, NodeId> worstPeers() {
+    Map<NodeId, Double> worst = new HashMap<>();
+    Map<NodeId, NodeId> peers = new HashMap<>();
     latest.forEach((from, report) ->
         report
             .strain()
             .slowLinks()
             .forEach((to, slowdown) -> {
-              if (from.equals(node) || to.equals(node)) {
-                byPeer.merge(from.equals(node) ? to : from, slowdown, Math::max);
+              for (NodeId end : List.of(from, to)) {
+                if (slowdown > worst.getOrDefault(end, 0.0)) {
+                  worst.put(end, slowdown);
+                  peers.put(end, end.equals(from) ? to : from);
+                }
               }
             }));
-    return byPeer.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+    return peers;
   }
 
   private Map<NodeId, Double> own(Resource resource, ClusterView view) {

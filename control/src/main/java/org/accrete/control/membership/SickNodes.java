@@ -70,6 +70,7 @@ final class SickNodes implements FailSlowDetector.Listener {
             context.scheduler(),
             context.sender(),
             state.epoch().number() << Integer.SIZE,
+            this::anyStageRecovers,
             this);
   }
 
@@ -191,6 +192,12 @@ final class SickNodes implements FailSlowDetector.Listener {
     workingState.put(member.withSickness(Optional.empty()));
     workingState.logAfterCommit("node " + member.id() + " is well again");
     rebalancer.eligibleChanged(true);
+  }
+
+  private boolean anyStageRecovers() {
+    return state.all(RunningStage.class).stream()
+        .anyMatch(stage ->
+            !stage.suspended() && stage.rewinds().getLast().epoch() < state.epoch().number());
   }
 
   private void handOverIfSick(long now) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +53,10 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
           clock,
           new ControlSender(this::send),
           0,
+          () -> this.recovering,
           this);
+  private final List<NodeId> partners = new ArrayList<>();
+  private boolean recovering;
   private int tests;
 
   /** The link between these two carries nothing. */
@@ -185,6 +189,33 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   }
 
   @Test
+  void thoseWhoWaitForOnePeerTestAgainstItOneAtATime() {
+    manyWaitFor(SLOW);
+    pass(30);
+    assertEquals(9, Collections.frequency(partners, SLOW), 1);
+    assertTrue(tests <= 20, tests + " tests");
+  }
+
+  @Test
+  void inARecoveryOnlyTheAwaitedNodeIsTestedAndStillNamedPromptly() {
+    manyWaitFor(SLOW);
+    recovering = true;
+    pass(30);
+    assertEquals(0, Collections.frequency(partners, SLOW));
+    assertTrue(tests <= 10, tests + " tests");
+    speeds.put(SLOW, 0.1);
+    pass(7);
+    assertEquals(List.of(SLOW), sick());
+  }
+
+  private void manyWaitFor(NodeId peer) {
+    members.clear();
+    members.addAll(Members.of(200, 1, 1));
+    Strain strain = new Strain(Map.of(), Map.of(peer, 50.0));
+    members.subList(100, 160).forEach(member -> strains.put(member.id(), strain));
+  }
+
+  @Test
   void aLinkToADeadNodeIsNotHeldAgainstItsOtherEnd() {
     NodeId dead = Members.id(2);
     silent.add(dead);
@@ -243,6 +274,7 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
     if (Codec.decode(ControlMessage.class, frame)
         instanceof ControlMessage.Health(TestRequest request)) {
       requests.computeIfAbsent(to, _ -> new ArrayList<>()).add(request);
+      partners.add(request.partner());
       tests++;
     }
   }
