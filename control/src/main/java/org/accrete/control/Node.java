@@ -337,7 +337,7 @@ public final class Node implements Network.Receiver {
     dispatcher.onDeparture(listener);
   }
 
-  /** Frames to or from the peer may have been lost. */
+  /** Facts for the peer may have been lost. All other traffic mends its own gaps. */
   public void linkBroken(NodeId peer) {
     mailbox.execute(() -> peerMonitor.linkFailed(peer, ControlMessage.Symptom.LINK_BROKEN));
   }

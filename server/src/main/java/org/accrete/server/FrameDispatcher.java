@@ -34,8 +34,10 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
   }
 
   @Override
-  public void linkBroken(NodeId peer) {
-    node.linkBroken(peer);
+  public void linkBroken(NodeId peer, boolean ofFacts) {
+    if (ofFacts) {
+      node.linkBroken(peer);
+    }
     requests.unreachable(peer);
     consensus.linkBroken(peer);
   }

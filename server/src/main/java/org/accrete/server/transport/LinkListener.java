@@ -7,8 +7,11 @@ public interface LinkListener {
   /**
    * Frames sent to this peer before now may have been lost. A call follows every loss but that of
    * {@code PARTS} frames from a full queue.
+   *
+   * @param ofFacts whether the lane carries facts. Nobody repeats those, so only an epoch makes
+   *     their loss good
    */
-  void linkBroken(NodeId peer);
+  void linkBroken(NodeId peer, boolean ofFacts);
 
   /** The peer's machine answered that nothing listens on its port, so its process is gone. */
   void peerRefused(NodeId peer);

@@ -12,11 +12,13 @@ import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.logging.Logger;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or
  * followed by {@link LinkListener#linkBroken}. Frames are lost only when the queue refuses them or
- * a connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
- * link's event loop.
+ * a connection or a dial ends, and both report afterwards. Facts outlast failed dials for a while,
+ * since losing them costs an epoch. Apart from {@link #send}, everything runs on the link's event
+ * loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class PeerLink {
@@ -51,7 +54,8 @@ final class PeerLink {
       HeapBudget heap,
       LongAdder bytesSent,
       WriteRateLimiter budget,
-      Duration longestIdle) {}
+      Duration longestIdle,
+      Predicate<NodeId> hasDataLink) {}
 
   private final Shared shared;
   private final NodeId peer;
@@ -66,6 +70,7 @@ final class PeerLink {
   private volatile boolean authenticated;
   private boolean carriedFrames;
   private int probesLeft;
+  private OptionalLong failingSinceNanos = OptionalLong.empty();
   private long wroteAtNanos = System.nanoTime();
   private long complainAtNanos = System.nanoTime();
 
@@ -122,7 +127,7 @@ final class PeerLink {
     turnQueued.set(false);
     if (overflowed.getAndSet(false)) {
       complainOfOverflow();
-      shared.watcher().linkBroken(peer);
+      reportBreak();
     }
     if (channel != null) {
       if (authenticated) {
@@ -177,7 +182,7 @@ final class PeerLink {
       InetSocketAddress address = shared.sockets().locate(peer);
       onLoop(() -> dial(address));
     } catch (IllegalArgumentException notAnAddress) {
-      onLoop(this::ended);
+      onLoop(this::dialFailed);
     }
   }
 
@@ -191,15 +196,32 @@ final class PeerLink {
         probesLeft = 0;
         if (Sockets.isRefusal(attempt.cause())) {
           shared.watcher().peerRefused(peer);
+          ended();
+        } else {
+          dialFailed();
         }
-        ended();
       }
     });
+  }
+
+  /** A starved peer may be too slow to answer, and nothing has been lost yet. */
+  private void dialFailed() {
+    long now = System.nanoTime();
+    failingSinceNanos = OptionalLong.of(failingSinceNanos.orElse(now));
+    if (lane == TrafficClass.FACTS
+        && !queue.isEmpty()
+        && !loop.isShuttingDown()
+        && now - failingSinceNanos.getAsLong() < shared.longestIdle().toNanos()) {
+      loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      ended();
+    }
   }
 
   private void connected(Channel open) {
     authenticated = false;
     channel = open;
+    failingSinceNanos = OptionalLong.empty();
     dialling = false;
 
     long idleNanos = lane.idleNanos(shared.longestIdle());
@@ -234,13 +256,15 @@ final class PeerLink {
   /**
    * Joining, probing and loading dial nodes that are not neighbours, and those links would add up
    * to a full mesh. The system still delivers what was written, and by now a connection with
-   * unacknowledged facts has failed.
+   * unacknowledged facts has failed. A peer that is sent data is probed every few seconds, so its
+   * urgent link stays open for as long.
    */
   private void retireIfIdle(Channel open) {
     if (open.equals(channel)
         && queue.isEmpty()
         && System.nanoTime() - wroteAtNanos > lane.idleNanos(shared.longestIdle())
-        && !shared.watcher().isNeighbour(peer)) {
+        && !shared.watcher().isNeighbour(peer)
+        && !(lane == TrafficClass.URGENT && shared.hasDataLink().test(peer))) {
       channel = null;
       carriedFrames = false;
       open.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
@@ -253,15 +277,20 @@ final class PeerLink {
       return;
     }
     probesLeft = carriedFrames ? PROBES : probesLeft;
+    failingSinceNanos = OptionalLong.empty();
     boolean lostFrames = queue.clear() || carriedFrames;
     channel = null;
     carriedFrames = false;
     dialling = true;
 
     if (lostFrames) {
-      shared.watcher().linkBroken(peer);
+      reportBreak();
     }
     loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void reportBreak() {
+    shared.watcher().linkBroken(peer, lane == TrafficClass.FACTS);
   }
 
   private void mayDial() {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -103,7 +104,15 @@ public final class TcpTransport implements Network, AutoCloseable {
     listening =
         new Listening(
             receiver,
-            new PeerLink.Shared(sockets, handshake, watcher, heap, bytesSent, budget, longestIdle));
+            new PeerLink.Shared(
+                sockets,
+                handshake,
+                watcher,
+                heap,
+                bytesSent,
+                budget,
+                longestIdle,
+                this::hasDataLink));
 
     sockets.listen(
         address,
@@ -149,6 +158,12 @@ public final class TcpTransport implements Network, AutoCloseable {
       link.open();
     }
     return false;
+  }
+
+  private boolean hasDataLink(NodeId peer) {
+    return Stream.of(TrafficClass.FACTS, TrafficClass.COPIES)
+        .map(lane -> links.get(new Destination(peer, lane)))
+        .anyMatch(link -> link != null && link.isOpen());
   }
 
   private PeerLink link(Listening now, NodeId to, TrafficClass lane) {

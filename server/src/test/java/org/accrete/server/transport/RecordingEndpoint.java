@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -21,9 +22,15 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
 
   final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> lostFacts = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
   final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
   final Set<String> receivingThreads = ConcurrentHashMap.newKeySet();
+  final AtomicInteger dials = new AtomicInteger();
+
+  /** So many dials find no address. */
+  volatile int failingDials;
+
   final int port;
   final NodeId id;
   final TcpTransport transport;
@@ -34,11 +41,15 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
 
   RecordingEndpoint(int port, String secret, String build, Optional<NodeTls> tls)
       throws IOException {
+    this(port, secret, build, tls, Duration.ofMillis(100));
+  }
+
+  RecordingEndpoint(
+      int port, String secret, String build, Optional<NodeTls> tls, Duration longestIdle)
+      throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
-    transport =
-        new TcpTransport(
-            id, secret, build, new Sockets(NodeId::address, tls, 1), Duration.ofMillis(100));
+    transport = new TcpTransport(id, secret, build, new Sockets(this::locate, tls, 1), longestIdle);
     try {
       transport.listen(
           Sockets.resolve(id.address()),
@@ -55,8 +66,15 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
     }
   }
 
+  private String locate(NodeId peer) {
+    return dials.incrementAndGet() <= failingDials ? "nowhere" : peer.address();
+  }
+
   @Override
-  public void linkBroken(NodeId peer) {
+  public void linkBroken(NodeId peer, boolean ofFacts) {
+    if (ofFacts) {
+      lostFacts.add(peer);
+    }
     broken.add(peer);
   }
 

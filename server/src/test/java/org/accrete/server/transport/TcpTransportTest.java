@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -143,6 +144,48 @@ class TcpTransportTest {
     sender.transport.disconnect(receiver.id);
     assertEquals(receiver.id, sender.broken.take());
     assertReaches(sender, receiver);
+  }
+
+  @Test
+  void onlyTheLaneOfFactsLosesFacts() throws Exception {
+    RecordingEndpoint sender = open();
+    NodeId absent = new NodeId("127.0.0.1:" + TestPorts.next());
+    for (Traffic traffic : List.of(Traffic.WAVES, Traffic.PARTS, Traffic.SMALL_QUERIES)) {
+      sender.transport.send(absent, traffic, new byte[1]);
+      assertEquals(absent, sender.broken.take());
+    }
+    assertTrue(sender.lostFacts.isEmpty());
+    sender.transport.send(absent, Traffic.RELAYED, new byte[1]);
+    assertEquals(absent, sender.lostFacts.take());
+  }
+
+  @Test
+  void factsOutlastAFailedDialButNotDialsThatKeepFailing() throws Exception {
+    RecordingEndpoint sender = open();
+    RecordingEndpoint receiver = open();
+    sender.failingDials = 1;
+    sender.transport.send(receiver.id, Traffic.FACTS, new byte[] {7});
+    assertArrayEquals(new byte[] {7}, receiver.received.take().frame());
+    assertTrue(sender.broken.isEmpty());
+
+    sender.transport.send(new NodeId("nowhere"), Traffic.FACTS, new byte[1]);
+    assertEquals(new NodeId("nowhere"), sender.lostFacts.take());
+  }
+
+  @Test
+  void aStrangerThatIsSentDataIsProbedWithoutDiallingAgain() throws Exception {
+    RecordingEndpoint receiver = open();
+    try (RecordingEndpoint sender =
+        new RecordingEndpoint(
+            TestPorts.next(), SECRET, "usual", Optional.empty(), Duration.ofMinutes(2))) {
+      sender.strangers.add(receiver.id);
+      sender.transport.send(receiver.id, Traffic.FACTS, new byte[1]);
+      receiver.received.take();
+      assertReaches(sender, receiver);
+      Thread.sleep(3_500); // Longer than an urgent link may otherwise stay idle.
+      assertReaches(sender, receiver);
+      assertEquals(2, sender.dials.get());
+    }
   }
 
   @Test

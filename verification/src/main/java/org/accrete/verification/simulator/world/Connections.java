@@ -41,9 +41,11 @@ final class Connections {
     return openAt(frame.from()).remove(connectionOf(frame), true);
   }
 
-  /** Says whether any was open. */
+  /** Says whether the one for facts was open. */
   boolean close(NodeId from, NodeId to) {
-    return openAt(from).keySet().removeIf(connection -> connection.to().equals(to));
+    boolean hadFacts = openAt(from).containsKey(new Connection(to, Lane.FACTS));
+    openAt(from).keySet().removeIf(connection -> connection.to().equals(to));
+    return hadFacts;
   }
 
   /** The node's process has ended. If its machine has power, its peers' connections are reset. */

@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     /** Whether a connection would be refused: the machine is there, and the process is not. */
     boolean refuses();
 
+    /** As with real connections, it hears only of those that carry facts. */
     void linkBroken(NodeId peer);
 
     void peerRefused(NodeId peer);
@@ -154,7 +155,13 @@ public final class SimulatedNetwork {
 
   private void disown(Frame swallowed) {
     if (endpoint(swallowed.to()).hasPower() && connections.disown(swallowed)) {
-      endpoint(swallowed.from()).linkBroken(swallowed.to());
+      reportLoss(swallowed);
+    }
+  }
+
+  private void reportLoss(Frame frame) {
+    if (frame.traffic().travelsWithFacts()) {
+      endpoint(frame.from()).linkBroken(frame.to());
     }
   }
 
@@ -175,9 +182,7 @@ public final class SimulatedNetwork {
     }
     if (!frame.traffic().urgent() && !frame.from().equals(frame.to()) && random.chance(loss)) {
       // The longer until the sender notices, the more the cluster concludes without the frame.
-      timeline.after(
-          random.logUniform(MILLISECOND, 300 * MILLISECOND),
-          () -> endpoint(frame.from()).linkBroken(frame.to()));
+      timeline.after(random.logUniform(MILLISECOND, 300 * MILLISECOND), () -> reportLoss(frame));
       return;
     }
     Endpoint destination = endpoint(frame.to());
@@ -216,7 +221,9 @@ public final class SimulatedNetwork {
         stopped.forEach(SimulatedNetwork.this::carry);
       } else if (blockedFrames == BlockedFrames.RESET) {
         Set<Link> broken = new LinkedHashSet<>();
-        stopped.forEach(frame -> broken.add(new Link(frame.from(), frame.to())));
+        stopped.stream()
+            .filter(frame -> frame.traffic().travelsWithFacts())
+            .forEach(frame -> broken.add(new Link(frame.from(), frame.to())));
         broken.forEach(link -> endpoint(link.from()).linkBroken(link.to()));
       }
     }
