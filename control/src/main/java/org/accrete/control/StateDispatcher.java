@@ -194,11 +194,11 @@ final class StateDispatcher {
       if (!holdings.completePartitions().contains(held.partition())) {
         partial.add(held.partition());
       }
-      if (held.backups().contains(self.id())) {
-        engine
-            .oldestUncheckpointed(held.partition())
-            .ifPresent(stage -> uncheckpointed.put(held.partition(), stage));
-      }
+      Optional<Long> oldest =
+          held.backups().contains(self.id())
+              ? engine.oldestUncheckpointed(held.partition())
+              : engine.oldestWithStaleBackup(held.partition());
+      oldest.ifPresent(stage -> uncheckpointed.put(held.partition(), stage));
     }
     Set<Integer> repairing = new TreeSet<>(partial);
     repairing.removeAll(holdings.repairedPartitions());

@@ -258,6 +258,14 @@ public final class Engine implements Network.Receiver {
         .min(Long::compare);
   }
 
+  /** The oldest running stage in which this node, as the owner, has left a backup behind. */
+  public Optional<Long> oldestWithStaleBackup(int partition) {
+    return assignments.values().stream()
+        .filter(each -> each.hasStaleBackup(partition))
+        .map(each -> each.order.id())
+        .min(Long::compare);
+  }
+
   private void receive(NodeId from, CheckpointMessage message) {
     if (message instanceof CheckpointMessage.FromOwner fromOwner) {
       checkpointReceiver.offer(from, fromOwner);

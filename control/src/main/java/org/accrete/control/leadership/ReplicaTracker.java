@@ -79,14 +79,19 @@ public final class ReplicaTracker {
 
   /** Whether it also has the partition's checkpoints, of the running stages up to this one. */
   public boolean couldTakeOver(NodeId node, int partition, long lastStage) {
-    return hasItsParts(node, partition) && hasCheckpoints(node, partition, lastStage);
+    FileReport ofOwner = reports.get(state.view().placement().get(partition).owner());
+    return hasItsParts(node, partition)
+        && hasCheckpoints(node, partition, lastStage)
+        && (ofOwner == null || isCheckpointed(ofOwner, partition, lastStage));
   }
 
   /** Whether the backup has those checkpoints, whatever parts it lacks. */
   public boolean hasCheckpoints(NodeId node, int partition, long lastStage) {
-    return hasReported(
-        node,
-        report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
+    return hasReported(node, report -> isCheckpointed(report, partition, lastStage));
+  }
+
+  private static boolean isCheckpointed(FileReport report, int partition, long lastStage) {
+    return report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage;
   }
 
   /**

@@ -25,7 +25,7 @@ import org.accrete.storage.manifest.StandInReport;
  * @param unknownRecords after a recovery, the files of data sets' records and of archives that the
  *     log lacks
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
- *     yet take over
+ *     yet take over; and by partition that it owns, the oldest in which it left a backup behind
  * @param usageOfLoads what each load that is being counted has cost this node
  */
 public record FileReport(

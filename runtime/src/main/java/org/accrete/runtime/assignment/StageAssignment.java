@@ -61,6 +61,9 @@ public final class StageAssignment {
   /** Those of them that need not be waited for. All the stage's assignments share this. */
   private final Set<Integer> warm;
 
+  /** The owned partitions that have left a backup behind. It is shared likewise. */
+  private final Set<Integer> withStaleBackups;
+
   private final int[] owners;
   private final boolean mayFire;
   private final Map<NodeId, Integer> places = new HashMap<>();
@@ -85,6 +88,7 @@ public final class StageAssignment {
     broadcast =
         before == null ? new BroadcastTables(order, memory, recentComponents) : before.broadcast;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
+    withStaleBackups = before == null ? ConcurrentHashMap.newKeySet() : before.withStaleBackups;
 
     stageSymbols =
         before == null || (before.epoch() != orders.epoch() && before.stageSymbols.isDamaged())
@@ -194,6 +198,14 @@ public final class StageAssignment {
     } else {
       warm.remove(partition);
     }
+  }
+
+  public void setHasStaleBackup(int partition, boolean has) {
+    var _ = has ? withStaleBackups.add(partition) : withStaleBackups.remove(partition);
+  }
+
+  public boolean hasStaleBackup(int partition) {
+    return workerOf[partition] != ELSEWHERE && withStaleBackups.contains(partition);
   }
 
   public boolean isMovingHere(int partition) {

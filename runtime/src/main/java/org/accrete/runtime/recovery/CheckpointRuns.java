@@ -1,24 +1,21 @@
 package org.accrete.runtime.recovery;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.accrete.core.env.FutureLists;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.storage.DurablePart;
-import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.state.StoredRun;
-import org.jspecify.annotations.Nullable;
 
 /** The runs that one checkpoint lists, on their way to the backups. */
 final class CheckpointRuns {
-  /** More would only make other uploads wait. */
-  private static final int COPIES_AT_ONCE = 2;
-
   /** A run, and the number of the {@link Checkpointed} state that it belongs to. */
   record Entry(int state, Part part) {}
 
@@ -27,7 +24,7 @@ final class CheckpointRuns {
 
   private final List<Integer> states = new ArrayList<>();
   private final List<CompletableFuture<StoredRun>> runs = new ArrayList<>();
-  private @Nullable CompletableFuture<List<DurablePart>> copies;
+  private final Map<NodeId, RunCopies> copies = new LinkedHashMap<>();
 
   void add(int state, CompletableFuture<StoredRun> run) {
     states.add(state);
@@ -39,51 +36,50 @@ final class CheckpointRuns {
     return runs.stream().map(run -> run.resultNow().part()).toList();
   }
 
-  boolean isCopying() {
-    return copies != null && !copies.isDone();
+  /** The backups for whose copies the checkpoint is waiting. */
+  List<NodeId> awaited() {
+    return backupsWhere(RunCopies::isUnderWay);
   }
 
-  /**
-   * Whether a backup has refused a run. It throws if a run is damaged here, since none ever would
-   * take it.
-   */
-  boolean hasFailed() {
-    boolean failed = copies != null && copies.isCompletedExceptionally();
-    if (copies != null
-        && copies.state() == Future.State.FAILED
-        && copies.exceptionNow() instanceof CorruptBlock damage) {
-      throw damage;
+  /** As {@link RunCopies#hasFailed}. */
+  List<NodeId> refusers() {
+    return backupsWhere(RunCopies::hasFailed);
+  }
+
+  private List<NodeId> backupsWhere(Predicate<RunCopies> test) {
+    return copies.entrySet().stream()
+        .filter(each -> test.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Waits for the backup no longer, and hands over the copies that it is being sent. */
+  Optional<RunCopies> release(NodeId backup) {
+    return Optional.ofNullable(copies.remove(backup));
+  }
+
+  /** Cancels the copies to any other node. */
+  void retainBackups(Collection<NodeId> backups) {
+    for (NodeId node : List.copyOf(copies.keySet())) {
+      if (!backups.contains(node)) {
+        release(node).ifPresent(RunCopies::cancel);
+      }
     }
-    return failed;
   }
 
   /** Lists the runs if all these backups have them, and otherwise has them copied. */
   Optional<Listing> listIfCopied(List<NodeId> backups, RunCopier copier) {
-    if (copies == null) {
-      List<CompletableFuture<DurablePart>> each = new ArrayList<>();
-      for (CompletableFuture<StoredRun> run : runs) {
-        CompletableFuture<StoredRun> ready =
-            each.size() < COPIES_AT_ONCE
-                ? run
-                : each.get(each.size() - COPIES_AT_ONCE).thenCompose(_ -> run);
-        each.add(
-            ready.thenCompose(stored -> copier.copyTo(backups, stored.part(), stored.bytes())));
-      }
-      copies = FutureLists.allOf(each);
-    }
-    if (copies.state() != Future.State.SUCCESS) {
+    copies.values().removeIf(RunCopies::missedTheBackup);
+    backups.forEach(node -> copies.computeIfAbsent(node, _ -> new RunCopies(node, runs, copier)));
+    if (!copies.values().stream().allMatch(RunCopies::isComplete)
+        || !runs.stream().allMatch(Future::isDone)) {
       return Optional.empty();
     }
-    List<DurablePart> copied = copies.resultNow();
-    if (!copied.stream().allMatch(run -> run.holders().containsAll(backups))) {
-      // A backup was away for a moment.
-      copies = null;
-      return Optional.empty();
-    }
+    List<Part> parts = parts();
     return Optional.of(
         new Listing(
-            IntStream.range(0, copied.size())
-                .mapToObj(run -> new Entry(states.get(run), copied.get(run).part()))
+            IntStream.range(0, parts.size())
+                .mapToObj(run -> new Entry(states.get(run), parts.get(run)))
                 .toList()));
   }
 }

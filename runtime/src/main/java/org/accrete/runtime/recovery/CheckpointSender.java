@@ -3,7 +3,9 @@ package org.accrete.runtime.recovery;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * only prepares a handover. It needs a new stream too, but waits for {@code CONFIRMED}, so that the
  * main backup is never left with half of a checkpoint for its sake. A new stream costs the whole
  * partition's time to write, so one that is not awaited joins only a stream that begins anyway. For
- * {@link ColdCheckpoints} a stream is begun only while that is known to be cheap.
+ * {@link ColdCheckpoints} a stream is begun only while that is known to be cheap. {@link
+ * FurtherBackups} that hold a checkpoint up are left behind.
  */
 public final class CheckpointSender {
   private static final long RETRY_NANOS = 2_000_000_000L;
@@ -76,6 +79,7 @@ public final class CheckpointSender {
   private final ObsoleteRuns obsoleteRuns = new ObsoleteRuns();
   private final ColdCheckpoints cold = new ColdCheckpoints();
 
+  private final FurtherBackups further;
   private State state = State.NO_STREAM;
   private long epoch;
 
@@ -96,6 +100,7 @@ public final class CheckpointSender {
 
   private int checkpointCovers;
   private long checkpointStartNanos;
+  private boolean checkpointIsRecent;
   private int confirmedCovers = Rewind.NOTHING;
 
   /** A fault took every backup, and their replacements have had only full checkpoints since. */
@@ -123,6 +128,7 @@ public final class CheckpointSender {
     this.chunkBytes = chunkBytes;
     window = new ChunkWindow(post);
     gate = new CheckpointGate(nowNanos);
+    further = new FurtherBackups(partition.number());
     stream = new Stream(stage, partition.number(), 0);
   }
 
@@ -139,7 +145,8 @@ public final class CheckpointSender {
     }
     epoch = currentEpoch;
     backups = placed;
-    window.retainBackups(receivers());
+    further.follow(placed);
+    dropFormerReceivers();
     replacesBackup |= afterFault && Collections.disjoint(window.backups(), backups);
     if (state == State.NO_STREAM
         || backups.isEmpty()
@@ -160,7 +167,9 @@ public final class CheckpointSender {
       return;
     }
     if (!window.receive(from, message, nowNanos)) {
-      if (backups.contains(from)) {
+      if (further.contains(from)) {
+        leaveBehind(from, nowNanos);
+      } else if (backups.contains(from)) {
         refused(nowNanos);
       } else {
         giveUpColdReplica(nowNanos);
@@ -174,13 +183,40 @@ public final class CheckpointSender {
 
   private List<NodeId> receivers() {
     List<NodeId> all = new ArrayList<>(backups);
+    all.removeAll(further.leftBehind());
     cold.receiver().ifPresent(all::add);
     return all;
   }
 
+  private void dropFormerReceivers() {
+    window.retainBackups(receivers());
+    if (checkpoint != null) {
+      checkpoint.runs().retainBackups(window.backups());
+    }
+  }
+
+  private void leaveBehind(NodeId node, long nowNanos) {
+    Optional<RunCopies> copies =
+        checkpoint == null ? Optional.empty() : checkpoint.runs().release(node);
+    further.leaveBehind(node, copies, nowNanos);
+    dropFormerReceivers();
+  }
+
+  /** Firing would soon wait for copies that it can do without. */
+  private void goOnWithoutLaggards(long nowNanos) {
+    List<NodeId> awaited =
+        checkpoint == null || window.isFull() ? window.awaited() : checkpoint.runs().awaited();
+    long patienceNanos = Math.max(MAX_LAG_NANOS, nowNanos - checkpointStartNanos) / 2;
+    further.laggards(awaited, patienceNanos, nowNanos).forEach(node -> leaveBehind(node, nowNanos));
+    if (nowNanos - checkpointStartNanos > MAX_LAG_NANOS / 2) {
+      giveUpColdReplica(nowNanos);
+    }
+    noteConfirmation();
+  }
+
   private void giveUpColdReplica(long nowNanos) {
     cold.giveUp(nowNanos);
-    window.retainBackups(receivers());
+    dropFormerReceivers();
   }
 
   private void refused(long nowNanos) {
@@ -275,6 +311,11 @@ public final class CheckpointSender {
     return checkpoint != null && checkpoint.isWritingSections();
   }
 
+  /** Whether some backup's checkpoint is older than it knows, so that no handover may begin. */
+  public boolean hasStaleBackup() {
+    return further.anyIsStale();
+  }
+
   public boolean isWritingFullCheckpoint() {
     return state == State.WRITING_ALL;
   }
@@ -298,19 +339,21 @@ public final class CheckpointSender {
   /** As {@link #step}, but begins no new stream. */
   public boolean continueStream(ByteSink out, long nowNanos) {
     window.checkSilence(nowNanos);
-    if (isUnderWay() && nowNanos - checkpointStartNanos > MAX_LAG_NANOS / 2) {
-      // Firing would soon wait for a copy that it can do without.
-      giveUpColdReplica(nowNanos);
-      noteConfirmation();
+    further.readmitIfDue(nowNanos);
+    if (isUnderWay()) {
+      goOnWithoutLaggards(nowNanos);
     }
     if (changesAreDue(nowNanos)) {
       replacesBackup = false;
       beginCheckpoint(State.WRITING_CHANGES, nowNanos);
     }
-    if (checkpoint != null && checkpoint.runs().hasFailed()) {
+    List<NodeId> refusers = checkpoint == null ? List.of() : checkpoint.runs().refusers();
+    if (refusers.stream().allMatch(further::contains)) {
+      refusers.forEach(node -> leaveBehind(node, nowNanos));
+    } else {
       refused(nowNanos);
     }
-    if (checkpoint == null || window.isFull() || checkpoint.runs().isCopying()) {
+    if (checkpoint == null || window.isFull() || !checkpoint.runs().awaited().isEmpty()) {
       return false;
     } else if (checkpoint.cutRuns()) {
       return true;
@@ -336,9 +379,13 @@ public final class CheckpointSender {
 
   private boolean hasNewBackup(long nowNanos) {
     return state == State.CONFIRMED
-        && ((furtherBackupsAreAwaited && !window.backups().containsAll(backups))
+        && ((furtherBackupsAreAwaited && !backups.stream().allMatch(this::isServedOrLeftBehind))
             || (nowNanos - quickToSaveUntilNanos < 0
                 && !cold.receiver().stream().allMatch(window.backups()::contains)));
+  }
+
+  private boolean isServedOrLeftBehind(NodeId backup) {
+    return window.backups().contains(backup) || further.leftBehind().contains(backup);
   }
 
   private boolean changesAreDue(long nowNanos) {
@@ -362,8 +409,9 @@ public final class CheckpointSender {
     obsoleteRuns.confirm(nowNanos);
     List<Part> runs = obsoleteRuns.take(nowNanos);
     if (!runs.isEmpty()) {
-      receivers()
-          .forEach(backup -> post.accept(backup, new CheckpointMessage.Obsolete(stream, runs)));
+      CheckpointMessage obsolete = new CheckpointMessage.Obsolete(stream, runs);
+      receivers().forEach(backup -> post.accept(backup, obsolete));
+      further.leftBehind().forEach(backup -> post.accept(backup, obsolete));
     }
   }
 
@@ -372,6 +420,7 @@ public final class CheckpointSender {
     checkpoint = new IncrementalCheckpoint(partition);
     checkpointCovers = partition.covers();
     checkpointStartNanos = nowNanos;
+    further.beginCheckpoint(nowNanos);
   }
 
   private void beginStream() {
@@ -386,19 +435,20 @@ public final class CheckpointSender {
   /** A full checkpoint may be long out of date when it closes. */
   private Chunk.Effect completeCheckpoint(long nowNanos) {
     long allowedNanos = state == State.WRITING_ALL ? QUICK_FULL_CHECKPOINT_NANOS : MAX_LAG_NANOS;
-    boolean isRecent = nowNanos - checkpointStartNanos <= allowedNanos;
+    checkpointIsRecent = nowNanos - checkpointStartNanos <= allowedNanos;
     if (state == State.WRITING_ALL) {
-      quickToSaveUntilNanos = nowNanos + (isRecent ? STILL_QUICK_NANOS : 0);
+      quickToSaveUntilNanos = nowNanos + (checkpointIsRecent ? STILL_QUICK_NANOS : 0);
     }
     state = State.AWAITING_CONFIRMATION;
     checkpoint = null;
-    return isRecent ? Chunk.Effect.CATCHES_UP : Chunk.Effect.COMPLETES_CHECKPOINT;
+    return checkpointIsRecent ? Chunk.Effect.CATCHES_UP : Chunk.Effect.COMPLETES_CHECKPOINT;
   }
 
   private void noteConfirmation() {
     if (state == State.AWAITING_CONFIRMATION && window.isEmpty()) {
       state = State.CONFIRMED;
       confirmedCovers = checkpointCovers;
+      further.caughtUp(checkpointIsRecent ? window.backups() : Set.of());
       forgetRefusals();
     }
   }

@@ -53,6 +53,14 @@ final class ChunkWindow {
     chunksSent = 0;
   }
 
+  /** The backups that have yet to confirm some chunk. */
+  List<NodeId> awaited() {
+    return storedByBackup.entrySet().stream()
+        .filter(each -> each.getValue() < chunksSent)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   boolean hasBegun() {
     return chunksSent > 0;
   }

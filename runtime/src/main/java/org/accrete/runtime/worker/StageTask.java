@@ -279,6 +279,8 @@ final class StageTask implements AutoCloseable {
       int sent = recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
       // A checkpoint may have to wait for the seal, which must not hold up a recovery.
       boolean lags = owned.checkpointSender.lags(nowNanos) && !owned.isBeingSealed();
+      assignment.setHasStaleBackup(
+          owned.partition.number(), owned.checkpointSender.hasStaleBackup());
       work += sent;
       lagging |= lags;
       if (assignment.order.rewinds().size() > 1 && owned.checkpointSender.isCopyingToNewBackup()) {

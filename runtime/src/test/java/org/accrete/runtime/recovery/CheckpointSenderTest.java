@@ -161,6 +161,39 @@ class CheckpointSenderTest {
   }
 
   @Test
+  void firingDoesNotWaitForASilentFurtherBackupWhichIsStaleUntilItHasJoinedAgain() {
+    confirm(BACKUP);
+    checkpointSender.setBackups(1, List.of(BACKUP, REPLACEMENT), false);
+    pass(1);
+    Chunk whole = lastChunk();
+    confirm(BACKUP);
+    for (int second = 0; second < 15; second++) {
+      pass(1);
+      assertFalse(checkpointSender.lags(nowNanos));
+    }
+    pass(3);
+    assertNotEquals(whole.stream(), lastChunk().stream());
+    confirm(BACKUP);
+    assertTrue(checkpointSender.hasStaleBackup());
+    confirm(REPLACEMENT);
+    assertFalse(checkpointSender.hasStaleBackup());
+  }
+
+  @Test
+  void aFurtherBackupsRefusalLeavesTheMainOneItsStream() {
+    confirm(BACKUP);
+    checkpointSender.setBackups(1, List.of(BACKUP, REPLACEMENT), false);
+    pass(1);
+    Chunk whole = lastChunk();
+    checkpointSender.receive(REPLACEMENT, new CheckpointMessage.Refused(whole.stream()), nowNanos);
+    confirm(BACKUP);
+    partition.drained(2);
+    pass(5);
+    assertEquals(whole.stream(), lastChunk().stream());
+    assertEquals(1, lastChunk().number());
+  }
+
+  @Test
   void firingPausesOnceABackupHasRefusedForAMinute() {
     refuseFor(60);
     assertTrue(checkpointSender.lags(nowNanos), "firing goes on");

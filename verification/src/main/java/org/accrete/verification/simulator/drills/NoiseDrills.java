@@ -2,9 +2,13 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
+import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
@@ -16,7 +20,9 @@ final class NoiseDrills {
   static final List<Drill> ALL =
       List.of(
           new Drill("BRIEF_SILENCES", DrillSettings.slow(8), NoiseDrills::briefSilences),
-          new Drill("BRIEF_SICKNESS", DrillSettings.slow(8), NoiseDrills::briefSickness));
+          new Drill("LASTING_SILENCE", DrillSettings.slow(8), NoiseDrills::lastingSilence),
+          new Drill("BRIEF_SICKNESS", DrillSettings.slow(8), NoiseDrills::briefSickness),
+          new Drill("SLOW_FURTHER_BACKUP", DrillSettings.slow(8), NoiseDrills::slowFurtherBackup));
 
   private NoiseDrills() {}
 
@@ -41,6 +47,23 @@ final class NoiseDrills {
     cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
   }
 
+  /** The wait is bounded in mid-query, and there is none in an idle cluster. */
+  private static void lastingSilence(DrillCluster cluster) {
+    List<NodeId> victims = cluster.random().shuffled(cluster.workers());
+    long query = submitPaths(cluster);
+    cluster.advance(20 * SECOND);
+    cluster.assertAtMost("seconds to evict", secondsToEvict(cluster, victims.getFirst()), 10.5);
+    cluster.finish(query);
+    cluster.assertAtMost("the same when idle", secondsToEvict(cluster, victims.getLast()), 2);
+  }
+
+  private static double secondsToEvict(DrillCluster cluster, NodeId victim) {
+    long start = cluster.timeline().now();
+    cluster.inject(FaultType.DESTRUCTION, victim, SECOND);
+    cluster.timeline().runUntil(() -> !cluster.state().view().isLive(victim), 60 * SECOND);
+    return (cluster.timeline().now() - start) / 1e9;
+  }
+
   /** A worker is slow for long enough to be named, but not for a takeover to pay. */
   private static void briefSickness(DrillCluster cluster) {
     long query = submitPaths(cluster);
@@ -52,6 +75,54 @@ final class NoiseDrills {
     cluster.assertAtMost("nodes not named", cluster.state().view().isWell(victim) ? 1 : 0, 0);
     cluster.finish(query);
     cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
+  }
+
+  /**
+   * A node is back after a crash, but its checkpoints take half a minute to reach it. The main
+   * backups' go on, so firing never pauses. It is handed nothing until it can keep up.
+   */
+  private static void slowFurtherBackup(DrillCluster cluster) {
+    NodeId victim = cluster.random().pick(cluster.workers());
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 3_000, 3_000), 60));
+    cluster.advance(20 * SECOND);
+    cluster.inject(FaultType.KILL, victim, 10 * SECOND);
+    long mendedAt = cluster.timeline().now() + 70 * SECOND;
+    cluster
+        .network()
+        .delay(frame ->
+            frame.traffic() == Traffic.CHECKPOINTS
+                    && frame.to().equals(victim)
+                    && cluster.timeline().now() < mendedAt
+                ? 30 * SECOND
+                : 0);
+    cluster.advance(10 * SECOND);
+    Map<Integer, Long> savedAt = new HashMap<>();
+    LongSummaryStatistics gaps = new LongSummaryStatistics();
+    cluster
+        .network()
+        .watch(frame ->
+            CheckpointFrames.in(frame)
+                .filter(_ -> !frame.to().equals(victim))
+                .ifPresent(chunk -> {
+                  long now = cluster.timeline().now();
+                  gaps.accept(now - savedAt.getOrDefault(chunk.stream().partition(), now));
+                  savedAt.put(chunk.stream().partition(), now);
+                }));
+    cluster.advance(mendedAt - cluster.timeline().now());
+    cluster.assertAtMost("seconds that a checkpoint waits", gaps.getMax() / 1e9, 10);
+    cluster.assertAtMost("partitions handed over too soon", owned(cluster, victim), 0);
+    for (int seconds = 0; owned(cluster, victim) == 0; seconds++) {
+      cluster.assertAtMost("seconds until it has work again", seconds, 60);
+      cluster.advance(SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  private static long owned(DrillCluster cluster, NodeId node) {
+    return cluster.state().view().placement().stream()
+        .filter(each -> each.owner().equals(node))
+        .count();
   }
 
   private static long submitPaths(DrillCluster cluster) {
