@@ -61,12 +61,18 @@ public final class StagedBlocks {
     this.state = workingState.state();
   }
 
-  /** Lists the holders of a table that is being closed. */
+  /**
+   * Lists one holder for each block of a table that is being closed, so that counting them shows if
+   * one is missing. A node that had yet to hear that the load is staged has also sent a second
+   * copy.
+   */
   public void list(long table, List<LoadedBlock> blocks) {
     Map<NodeId, List<Integer>> byNode = new TreeMap<>();
     for (LoadedBlock block : blocks) {
-      for (NodeId node : block.part().rows() > 0 ? block.holders() : List.<NodeId>of()) {
-        byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(block.part().ordinal());
+      if (block.part().rows() > 0 && !block.holders().isEmpty()) {
+        byNode
+            .computeIfAbsent(block.holders().getFirst(), _ -> new ArrayList<>())
+            .add(block.part().ordinal());
       }
     }
     byNode.forEach((node, held) -> workingState.put(new HeldBlocks(table, node, held, List.of())));

@@ -75,14 +75,7 @@ class LoadingTest {
     assertEquals(0, tasks());
 
     cluster.replaceLeader();
-    var status = cluster.send(close);
-    cluster.pass(2_000);
-    assertEquals(
-        Optional.of(
-            new LeaderReply.Clustering(
-                new ClusteringStatus(
-                    false, Map.of("edge", List.of(0)), Map.of("edge", List.of()), 0))),
-        status.get());
+    assertAsksAgainFor(0, close);
     cluster.putBlock(load, 0, 10);
     assertEquals(1, tasks());
     cluster.clusters = true;
@@ -118,6 +111,17 @@ class LoadingTest {
         .count();
   }
 
+  private void assertAsksAgainFor(int block, LeaderRequest close) {
+    var status = cluster.send(close);
+    cluster.pass(2_000);
+    assertEquals(
+        Optional.of(
+            new LeaderReply.Clustering(
+                new ClusteringStatus(
+                    false, Map.of("edge", List.of(block)), Map.of("edge", List.of()), 0))),
+        status.get());
+  }
+
   /** Every attempt at one partition fails, until the leader gives the pass up. */
   private void failPass(long load) {
     PassTask task =
@@ -130,6 +134,28 @@ class LoadingTest {
       cluster.reportPasses(
           Members.id(node), new PassStatus(List.of(), List.of(), List.of(failed), List.of()));
     }
+  }
+
+  @Test
+  void aMissingBlockIsAskedForThoughAnotherWasStoredTwice() {
+    cluster.clusters = false;
+    long load = cluster.beginStagedLoad("sky");
+    var placement =
+        cluster.ask(
+            new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, cluster.loaded.types(), 10),
+            LeaderReply.BlockPlacement.class);
+    Part twice = new Part(load, placement.partition(), 0, 10, 100, 0);
+    List<NodeId> holders = List.of(Members.id(0), Members.id(1));
+    cluster.record(load, new LoadedBlock(twice, Statistics.counted(10), holders), placement);
+    cluster.putBlock(load, 1, 10);
+    LeaderRequest close = new LeaderRequest.CloseLoad(ADA, load, 2);
+    var _ = cluster.send(close);
+    List<Part> missing = List.of(cluster.state().parts(load).getLast());
+    for (NodeId node : cluster.state().view().liveIds()) {
+      cluster.reportPasses(node, new PassStatus(List.of(), List.of(), List.of(), missing));
+    }
+
+    assertAsksAgainFor(1, close);
   }
 
   @Test
