@@ -198,7 +198,11 @@ public final class PassManager {
     return boards.computeIfAbsent(
         pass.table(),
         table -> {
-          TaskBoard board = new TaskBoard(pass, state.rows(pass.inputs()), workingState.millis());
+          TaskBoard board =
+              new TaskBoard(
+                  pass,
+                  pass.inputs().stream().flatMap(input -> state.parts(input).stream()).toList(),
+                  workingState.millis());
           state
               .all(MadePart.class, table)
               .forEach(part -> board.setTasksDone(part.partition(), part.tasks()));

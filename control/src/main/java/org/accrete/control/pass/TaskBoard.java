@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import org.accrete.control.state.PassEntry;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
 import org.accrete.runtime.port.PassTask;
@@ -62,6 +63,10 @@ final class TaskBoard {
   final long table;
   final long load;
   final long inputRows;
+
+  /** What the inputs take unpacked, with their symbols. */
+  final long inputBytes;
+
   final int partitions;
   final long seenMillis;
 
@@ -85,10 +90,13 @@ final class TaskBoard {
   private long finished;
   private long finishedMillis;
 
-  TaskBoard(PassEntry pass, long inputRows, long nowMillis) {
+  TaskBoard(PassEntry pass, List<Part> inputs, long nowMillis) {
     table = pass.table();
     load = pass.load();
-    this.inputRows = inputRows;
+    inputRows = inputs.stream().mapToLong(Part::rows).sum();
+    inputBytes =
+        inputRows * pass.shape().types().size() * Long.BYTES
+            + inputs.stream().mapToLong(Part::bytes).sum();
     partitions = pass.shape().partitions();
     tasksEach = pass.shape().tasksEach();
     tasksDone = new int[partitions];

@@ -28,8 +28,18 @@ import org.jspecify.annotations.Nullable;
  * its inputs and take its copies. Its partitions go first, so that those copies reach it early.
  */
 final class TaskDealer {
-  /** Small tasks have places of their own, so a small load never waits for a large one. */
-  private static final int PLACES_FOR_SMALL_TASKS = 16;
+  /** Tasks of each size have places of their own, so a small load never waits for a large one. */
+  private enum Size {
+    TINY,
+    SMALL,
+    LARGE
+  }
+
+  /** A task's buffers are on the heap, so only these may be more than the workers. */
+  private static final int PLACES_FOR_TINY_TASKS = 16;
+
+  /** A tiny task has at most so many bytes for each row that a small one may have. */
+  private static final int TINY_BYTES_FOR_A_ROW = 2;
 
   /** With two, one pulls while the other sorts. */
   private static final int FEWEST_PLACES = 2;
@@ -97,13 +107,24 @@ final class TaskDealer {
     List<PassTask> dealt = new ArrayList<>();
     Optional<Member> member = state.view().findLive(node);
     if (member.isPresent()) {
-      Predicate<TaskBoard> isSmall = board -> board.inputRows / board.partitions <= smallTaskRows;
       int places = Math.max(FEWEST_PLACES, member.get().identity().workers());
-      deal(
-          node, boards.stream().filter(isSmall).toList(), PLACES_FOR_SMALL_TASKS, nowMillis, dealt);
-      deal(node, boards.stream().filter(isSmall.negate()).toList(), places, nowMillis, dealt);
+      for (Size size : Size.values()) {
+        deal(
+            node,
+            boards.stream().filter(board -> sizeOfTasks(board) == size).toList(),
+            size == Size.TINY ? PLACES_FOR_TINY_TASKS : places,
+            nowMillis,
+            dealt);
+      }
     }
     return dealt;
+  }
+
+  private Size sizeOfTasks(TaskBoard board) {
+    if (board.inputBytes / board.partitions <= TINY_BYTES_FOR_A_ROW * smallTaskRows) {
+      return Size.TINY;
+    }
+    return board.inputRows / board.partitions <= smallTaskRows ? Size.SMALL : Size.LARGE;
   }
 
   /**
