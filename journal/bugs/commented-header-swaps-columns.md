@@ -23,6 +23,9 @@ numbered lists (`NumberedFields`), lists on one line (`OneLineLists`) and lists 
 We did not read such files by name. A wrong reading of a comment would then change rows in silence, where now it can only refuse a file, and `columns` overrides that. A first version counted the label of `# Columns: from, to` as a field, and so refused a sound file.
 Of 25 further forms that were tried once the code was written, it missed four, which were then added. Other forms may be missed too.
 
+Of 58 sound files with usual remarks, 19 that 0.2.1 read were then refused. Items under a heading such as `Units:`, `Selection:` or `Notes:` are now no list of columns, and `from to [weight]` does not promise weights.
+A title that reads as a header, such as `# Halo particles` above `particle` and `halo`, is still refused, since nothing tells the two apart.
+
 **What remains.** A comment that has none of the declared names, such as `# target source` for `from` and `to`, cannot be compared. One name among blanks, as in `# mass index`, is still taken for a remark.
 
 **Test.** `ColumnLegendTest` has about 80 forms, each in the right order and swapped, and remarks that must pass. `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`, and the two from `namesCannotBeARowOfNumbers` on.

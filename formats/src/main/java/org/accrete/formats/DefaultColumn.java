@@ -143,7 +143,12 @@ public final class DefaultColumn {
       ColumnNames own;
       try {
         own = FileFormat.ofInput(file, directive).columnNames(file, shorter);
-      } catch (InputError _) {
+      } catch (InputError error) {
+        FileFormat format = FileFormat.ofInput(file, directive);
+        if (format.takesColumnsInOrder(directive)
+            && format.columnNames(file, directive).names().size() == arity - 1) {
+          throw error; // Reading every column would only blame the rows for being short.
+        }
         // A header may be in doubt without the last name. Any other error will come again.
         return new Layout(arity, true);
       }

@@ -151,6 +151,9 @@ class ColumnLegendTest {
         "# Column 1: virial mass in Msun\n# Column 2: running number\n",
         "# HaloMass\tHaloID\n",
         "# masses, ids\n",
+        "# Notes:\n# 1. mass [Msun]\n# 2. id\n",
+        "# Steps:\n# 1. find haloes\n# Columns:\n# 1. mass\n# 2. id\n",
+        "# Units:\n# mass: Msun\n# 1: mass\n# 2: id\n",
         "# Columns: mass index\n"
       })
   void namesNeedNotBeExact(String legend) throws IOException {
@@ -164,6 +167,10 @@ class ColumnLegendTest {
         "# sorted by mass, then by id\n",
         "# mass is in Msun, id is unique\n",
         "# Notes:\n# 1. mass is in Msun\n# 2. ids are unique\n",
+        "# Notes:\n# 1. Masses in Msun/h\n# 2. IDs from the halo finder\n",
+        "# Units:\n#   mass: Msun\n#   id: none\n",
+        "# Selection:\n# 1) mass > 1e10\n# 2) no subhaloes\n",
+        "# Changelog\n# 1: added masses\n# 2: fixed ids\n",
         "# mass in Msun\n# id from the halo finder\n",
         "# mass = 1e10\n# id = 7\n",
         "# mass: 0\n# periodic: 1\n",
@@ -187,6 +194,27 @@ class ColumnLegendTest {
     assertEquals(List.of("1|2|3"), text(sorted, "from to weight").rows());
     String legend = "# 1 source\n# 2 target\n# 3 distance from source to target, 1 to 10\n";
     assertEquals(List.of("1|2|3"), text(legend + "1\t2\t3\n", "from to weight").rows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "# Format: from to [weight]\n",
+        "# Each line: <from> <to> [<weight>]\n",
+        "# from to weight (optional)\n"
+      })
+  void aColumnThatIsCalledOptionalGetsItsDefault(String legend) throws IOException {
+    assertEquals(List.of("1|2|7"), text(legend + "1\t2\n", "from to weight", "default=7").rows());
+  }
+
+  @Test
+  void bracketsRoundEveryNameMakeNoneOptional() throws IOException {
+    text("# [from] [to] [weight]\n1\t2\n", "from to weight", "default=7").fails("may be missing");
+  }
+
+  @Test
+  void anotherOrderIsNamedAlthoughTheLastColumnIsAbsent() throws IOException {
+    text("# ToNodeId\tFromNodeId\n1\t2\n", "from to weight", "default=7").fails("another order");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.formats.common.FileDirective;
@@ -27,6 +28,20 @@ final class ColumnLegend {
               + "(?: ?[(\\[].*|[,;]?| "
               + OneLineLists.TYPE
               + "|((?: ?[:=,]| --?| ?\t|  )(?!\\s*+[-+.]?\\d).*))");
+
+  /** The heading of a list that is not of the columns, and the start of each of its items. */
+  private record Aside(Pattern heading, Pattern item) {
+    Aside(String headings, String item) {
+      this(Pattern.compile("(?i)(?:%s):?".formatted(headings)), Pattern.compile(item));
+    }
+  }
+
+  private static final List<Aside> ASIDES =
+      List.of(
+          new Aside("units", "\\p{L}\\w*+ ?[:=]"),
+          new Aside("selection|cuts|steps|changelog|history", "\\(?\\d++[.:)]"),
+          // Notes may well number the columns, but then each begins with a name alone.
+          new Aside("notes", "\\(?\\d++[.)] \\w++ \\w"));
 
   private final FileDirective directive;
   private final TextDialect dialect;
@@ -93,6 +108,16 @@ final class ColumnLegend {
     return hasHeaderLine() || listsAcrossLines().stream().anyMatch(this::confirms);
   }
 
+  /** Whether they say that the last column may be absent, as {@code from to [weight]} does. */
+  boolean callsLastOptional() {
+    String last = Pattern.quote(declared.columns().getLast());
+    Pattern optional =
+        Pattern.compile(
+            "(?i)^[^\\[]*+\\[\\W*+%1$s\\W*]|\\b%1$s\\W++(?:is )?optional|optional\\W++%1$s\\b"
+                .formatted(last));
+    return lines.stream().anyMatch(optional.asPredicate());
+  }
+
   private boolean hasHeaderLine() {
     return lines.stream().flatMap(line -> listsIn(line).stream()).anyMatch(this::confirms);
   }
@@ -116,16 +141,29 @@ final class ColumnLegend {
       // Beside a header, a glossary may have any order.
       return List.of();
     }
+    List<String> listing = withoutAsides();
     NumberedFields numbered = new NumberedFields(declared);
-    lines.forEach(numbered::add);
+    listing.forEach(numbered::add);
     List<FieldList> lists = new ArrayList<>(numbered.lists());
     if (lists.stream().noneMatch(this::confirms)) {
-      lists.addAll(listsOfOneNameALine());
+      lists.addAll(listsOfOneNameALine(listing));
     }
     return lists;
   }
 
-  private List<FieldList> listsOfOneNameALine() {
+  private List<String> withoutAsides() {
+    List<String> kept = new ArrayList<>();
+    Optional<Aside> open = Optional.empty();
+    for (String line : lines) {
+      if (open.filter(aside -> aside.item().matcher(line).lookingAt()).isEmpty()) {
+        kept.add(line);
+        open = ASIDES.stream().filter(each -> each.heading().matcher(line).matches()).findFirst();
+      }
+    }
+    return kept;
+  }
+
+  private List<FieldList> listsOfOneNameALine(List<String> lines) {
     List<FieldList> lists = new ArrayList<>();
     List<LegendEntry> described = new ArrayList<>();
     List<LegendEntry> bare = new ArrayList<>();

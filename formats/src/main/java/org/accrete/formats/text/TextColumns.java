@@ -44,7 +44,7 @@ public final class TextColumns {
         lines -> {
           ColumnLegend legend = new ColumnLegend(directive, dialect);
           legend.readFrom(lines, Long.MAX_VALUE);
-          boolean isListed = legend.confirmsDeclaration();
+          boolean isListed = legend.confirmsDeclaration() && !legend.callsLastOptional();
           legend.end();
           int fields = lines.nextRecord(new FieldTokenizer(dialect)).size();
           return fields >= directive.schema().arity()
