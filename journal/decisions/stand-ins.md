@@ -6,6 +6,8 @@ At any time about twelve machines got under half of their processor time, and th
 
 ## What was built
 1. **A large answer is marked before it is sealed** (`CopyPolicy`), so its cold replicas fetch each part as soon as it exists, and not at repair's pace.
+   Saves were first left out, and one waited 57 s on real processes for a cold replica with a slow link, since repair chooses no stand-in. The table that a save clusters is now marked too: 1.7 s in the simulator, where it had waited 40 s until the laggard was healed.
+   An output that already lies as it will be stored is still copied by repair and waited for, since that is known only once it is sealed.
 2. **Silence is not loss.** A source says whether it still has chunks to send, and only then is it asked again. Sources share the window equally (`SourceShares`), and a download moves to a holder that answers twice as fast (`SourceDelays`).
 3. **A part of over 8 MB leaves its publisher once.** The first node to store it is named in the offers to the others.
 4. **A replica that lags gets a stand-in** (`LagDetector`, `StandInChooser`), on another host and in the replica's rack or an unused one. The replica is *excused*: it pauses until the commit, and then fetches at 4 MB/s for as long as it has other work. The owner never has a stand-in, since the next query would wait for it.

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.control.leadership.LeaderContext;
@@ -86,22 +87,30 @@ final class CopyPolicy {
   private void markAnswers(ActiveQuery run, RunningStage stage) {
     long rows = stage.plan().inputs().stream().mapToLong(each -> each.statistics().rows()).sum();
     if (rows <= Math.min(FEW_ROWS, context.thresholds().largeRows())
-        || run.submission.isClustering()
-        || run.submission.saving().isPresent()) {
+        || run.submission.isClustering()) {
       return;
     }
-    Set<String> answers =
-        Set.copyOf(Planner.answerNames(run.compiled.resultNow().program()).values());
+    Predicate<Seal> isKept = keptSeals(run, stage);
     List<Store> stores = stage.plan().stores();
     for (int store = 0; store < stores.size(); store++) {
-      if (stores
-          .get(store)
-          .seal()
-          .filter(seal -> seal.role() instanceof Seal.Output && answers.contains(seal.name()))
-          .isPresent()) {
+      if (stores.get(store).seal().filter(isKept).isPresent()) {
         workingState.put(new IrreplaceableTable(stage.id() + store));
       }
     }
+  }
+
+  /** A save keeps what it clusters once all of its outputs are sealed. */
+  private Predicate<Seal> keptSeals(ActiveQuery run, RunningStage stage) {
+    if (run.submission.saving().isPresent()) {
+      Set<String> sealed = state.get(SnapshotWatermark.class, run.id()).tables().keySet();
+      boolean isLast =
+          makesStoredRelations(run, stage)
+              && sealed.containsAll(run.submission.saving().get().outputs());
+      return seal -> isLast && seal.role() instanceof Seal.Temporary;
+    }
+    Set<String> answers =
+        Set.copyOf(Planner.answerNames(run.compiled.resultNow().program()).values());
+    return seal -> seal.role() instanceof Seal.Output && answers.contains(seal.name());
   }
 
   /** A query that saves its outputs ends by clustering them. */

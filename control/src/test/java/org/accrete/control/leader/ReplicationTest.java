@@ -56,6 +56,19 @@ class ReplicationTest extends QueryScenario {
   }
 
   @Test
+  void aLargeSavesTableIsIrreplaceableFromItsFirstPartAndItsUnclusteredRowsNever() {
+    long query = submit(ADA, saving());
+    RunningStage deriving = outputStage(query);
+    assertEquals(0, deriving.openTables().filter(cluster.state()::isIrreplaceable).count());
+    seal(deriving);
+
+    assertEquals(1, stage(query).openTables().filter(cluster.state()::isIrreplaceable).count());
+
+    finish(query);
+    assertEquals(storedTables(), irreplaceableTables());
+  }
+
+  @Test
   void aLoadsTableIsIrreplaceableFromItsFirstPartUntilTheLoadIsAborted() {
     long load = cluster.beginLoad("more", false);
     cluster.putBlock(load, 0, 1);
