@@ -104,7 +104,8 @@ export function editorPage() {
   const run = button("button.primary", "Run", outlet, async () => {
     const query = await send("queries", { request_id: newRequestId() });
     if (query instanceof Error) return patch(outlet, complaints(query));
-    draft.change({ typed: false });
+    typed = false;
+    draft.change({ typed });
     location.hash = `#/queries/${query.id}`;
   });
   const explain = button("button", "Explain", outlet, async () => {
