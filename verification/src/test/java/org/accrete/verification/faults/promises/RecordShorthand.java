@@ -10,6 +10,7 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryStatus;
+import org.accrete.core.query.SaveState;
 import org.accrete.core.rows.RowOrigin;
 import org.accrete.verification.faults.history.Event.Exchange;
 
@@ -112,6 +113,7 @@ final class RecordShorthand {
     Map<String, Object> status = new HashMap<>(fields);
     status.put("program", fields.getOrDefault("name", "q.dl"));
     status.put("owner", "vera");
+    status.put("save", SaveState.NOT_ASKED);
     status.put("sizes", Map.of());
     status.put("warnings", List.of());
     status.put("notes", List.of());
