@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
@@ -94,6 +95,21 @@ class LoadingTest {
     cluster.unavailable.add(load);
     cluster.pass(120_000);
     assertEquals(0, tasks());
+  }
+
+  @Test
+  void aLoadThatWaitsForEverHoldsUpNoDrain() {
+    cluster.clusters = false;
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 10);
+    var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
+    cluster.pass(2_000);
+    assertTrue(cluster.state().view().holdsAnyPartition(Members.id(3)));
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.pass(60_000);
+    assertFalse(cluster.state().view().holdsAnyPartition(Members.id(3)));
+    assertEquals(1, cluster.state().get(LoadEntry.class, load).passes().size());
   }
 
   /** How many tasks an idle node is given of those that it owns. */

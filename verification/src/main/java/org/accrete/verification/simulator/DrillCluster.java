@@ -39,6 +39,9 @@ import org.accrete.verification.simulator.world.Timeline;
  * Every promise is checked meanwhile.
  */
 public final class DrillCluster {
+  /** Longer than a silent node is ever waited for. */
+  public static final long EVICTING_PAUSE = 12 * SECOND;
+
   private static final long PATIENCE = 600 * SECOND;
 
   private final Timeline timeline = new Timeline();

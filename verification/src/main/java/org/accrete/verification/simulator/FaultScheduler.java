@@ -150,7 +150,7 @@ final class FaultScheduler {
       awaited = null;
       NodeId suspect = random.oneOf(frame.from(), frame.to());
       cluster.timeline.after(random.logUniform(1, 20 * MILLISECOND), () -> injectNext(suspect));
-    } else if (frame.traffic() == Traffic.CHECKPOINTS
+    } else if ((frame.traffic() == Traffic.CHECKPOINTS || frame.traffic() == Traffic.RANGES)
         && hasMore()
         && faultTypes.contains(FaultType.OLD_DISK)
         && random.chance(0.2 / cluster.shape.nodes())) {

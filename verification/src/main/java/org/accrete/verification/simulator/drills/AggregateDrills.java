@@ -94,8 +94,10 @@ final class AggregateDrills {
     long query = submitAndAwaitSlices(cluster, job(random.pick(AGGREGATES), members(random, 700)));
     for (int crashes = 0; crashes < 3 && isAccumulating(cluster); crashes++) {
       cluster.advance(random.between(2, 9) * SECOND);
-      cluster.inject(
-          random.oneOf(FaultType.KILL, FaultType.PAUSE), random.pick(cluster.nodes()), 2 * SECOND);
+      FaultType fault = random.oneOf(FaultType.KILL, FaultType.PAUSE);
+      long nanos = fault == FaultType.PAUSE ? DrillCluster.EVICTING_PAUSE : 2 * SECOND;
+      cluster.inject(fault, random.pick(cluster.nodes()), nanos);
+      cluster.advance(nanos - 2 * SECOND);
     }
     cluster.finish(query);
   }

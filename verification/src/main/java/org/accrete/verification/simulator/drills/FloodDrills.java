@@ -87,8 +87,9 @@ final class FloodDrills {
       cluster.takeSnapshot(query);
       FaultType fault =
           cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
-      cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
-      cluster.advance(3 * SECOND);
+      long nanos = fault == FaultType.PAUSE ? DrillCluster.EVICTING_PAUSE : 2 * SECOND;
+      cluster.inject(fault, cluster.random().pick(cluster.nodes()), nanos);
+      cluster.advance(nanos + SECOND);
     }
     cluster.finish(query);
   }

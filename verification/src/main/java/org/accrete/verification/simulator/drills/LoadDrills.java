@@ -28,6 +28,7 @@ final class LoadDrills {
           FaultType.KILL,
           FaultType.POWER_CUT,
           FaultType.EMPTY_DISK,
+          FaultType.OLD_DISK,
           FaultType.ROT,
           FaultType.BLACKOUT,
           FaultType.PAUSE,
@@ -103,15 +104,18 @@ final class LoadDrills {
       NodeId victim =
           cluster
               .random()
-              .pick(fault == FaultType.EMPTY_DISK ? cluster.workers() : cluster.nodes());
+              .pick(
+                  fault == FaultType.EMPTY_DISK || fault == FaultType.OLD_DISK
+                      ? cluster.workers()
+                      : cluster.nodes());
       long delayNanos = loadNanos * cluster.random().between(0, 90) / 100;
       when(
           cluster,
           () -> isRunning(cluster),
-          () ->
-              cluster
-                  .timeline()
-                  .after(delayNanos, () -> cluster.inject(fault, victim, 10 * SECOND)));
+          () -> {
+            cluster.backUpDisks();
+            cluster.timeline().after(delayNanos, () -> cluster.inject(fault, victim, 10 * SECOND));
+          });
       long query = submit(cluster, job, staged);
       cluster.advance(loadNanos + 10 * SECOND);
       cluster.finish(query);

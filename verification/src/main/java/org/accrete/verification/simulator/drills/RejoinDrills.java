@@ -84,8 +84,12 @@ final class RejoinDrills {
             DrillPrograms.withRepeatedWork(
                 text, Map.of("edge", DrillPrograms.tree(cluster.random(), 400, 400)), 60));
     for (int pauses = 0; pauses < 3; pauses++) {
-      cluster.advance(8 * SECOND);
-      cluster.inject(FaultType.PAUSE, cluster.random().pick(cluster.workers()), 4 * SECOND);
+      cluster.advance(4 * SECOND);
+      NodeId victim = cluster.random().pick(cluster.workers());
+      cluster.inject(FaultType.PAUSE, victim, DrillCluster.EVICTING_PAUSE);
+      cluster.advance(DrillCluster.EVICTING_PAUSE - 1);
+      cluster.assertAtMost(
+          "paused nodes that were kept", cluster.state().view().isLive(victim) ? 1 : 0, 0);
     }
     cluster.finish(query);
   }
