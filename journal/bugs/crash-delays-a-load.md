@@ -6,6 +6,6 @@
 For the last 35 to 40 seconds, the node that had returned worked alone.
 
 **Cause.** It was not traced. The victim's whole share seems to be sorted again, on that one node. If so, the cost grows with the load.
-A load ends in an index build, so [the checkpoints of a long seal](long-seal-without-a-checkpoint.md) may shorten it. The case has not been run since, and no other fix was tried.
+A load is now [made of tasks](../decisions/loads-as-tasks.md), which any holder may repeat, and on 64 machines a loss cost 15 s. The case on slowed nodes has not been run since.
 
 **Test.** There is none that fails. In the simulator, `LongLoadTest` holds a load's first fault to a minute, and passes.

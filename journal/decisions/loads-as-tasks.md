@@ -20,7 +20,7 @@ change of members stopped them all. A load has no recursion, and needs none of t
 | --- | --- | --- |
 | a block's format | An unordered run, grouped by partition. It can still be stored as it is when the disks have no room to sort. Grouping takes 3.5% of a load's processor time. | A format of its own for shuffles would be a second reader and writer, with no such fallback. Sorted runs would sort every row twice. Neither was built. |
 | who has a block | The catalogue lists them (`HeldBlocks`), so a new leader knows at once. | Searching the nodes' inventories cannot tell a lost block from a silent node. |
-| a long task | Slices that take equal shares of every range, and one merge that each holder makes by itself. | Ranges of hashes as separate parts need no merge, but every later lookup would probe them all. With no slices, a blackout cost `LongLoadTest`'s load 114 s; with them 70 s; and under 60 once a scan of keys counted as the eighth of a row that it costs. |
+| a long task | Slices that take equal shares of every range, and one merge that each holder makes by itself. | Ranges of hashes as separate parts need no merge, but every later lookup would probe them all. With no slices, a blackout cost `LongLoadTest`'s load 114 s; with them 70 s; and under 60 once a scan of keys counted as the eighth of a row that it costs. That weight was chosen after the failure. It changes only the simulator's clock: a quarter gives 58 s, and an eighth 14. |
 | finding ranges | One scan of the key column, which also proves the order. It takes about 2.5% of the processor time. | A binary search for 1,600 boundaries would touch the same pages, and would trust the order. |
 
 ## Figures
@@ -39,6 +39,7 @@ On one machine, with four nodes of two threads and 40 to 80 million rows, a load
 - That one maker's word that a source is late can be believed. The slow maker called every source late, and the client made blocks again without end. Now half of the makers, and at least three, must agree.
 - That blocks should be spread evenly. The fast machines' surplus was sent to the slowest ones.
 - That a task is always short. Partitions follow the cores and not the rows, so a task grows with the load.
+- That sixteen small tasks could run at once. A task's buffers are on the heap, and they ended a node of 512 MB. Now only tasks of under 256 KB do.
 - That the client uses every node. It never again trusted one that had been joining when it first asked, and one run staged on 31 of 64 machines. That fault was older than this design.
 
 ## What remains
@@ -47,5 +48,6 @@ On one machine, with four nodes of two threads and 40 to 80 million rows, a load
 - The merge of a partition's slices is one task, and grows with the partition. Slices are written on every holder, which raises the peak on disk.
 - A maker that is short of memory sorts into spillable runs, which are mapped, and not read through budgeted buffers.
 - A maker has a link to every source. That has not been tried on 1,000 nodes.
+- Small loads are slower than before. So, in one run on busy cores, was a load of 400 tiny relations: 74 s against 42.
 - The Python client repeats lost blocks, but not slow ones.
 - Index builds, counts, orderings and the later clustering of an unsorted table are still stages of queries.

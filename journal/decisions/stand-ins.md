@@ -53,3 +53,5 @@ In the runs that we traced, the last parts were a slow node's own. Only making i
 - A query that saves its outputs is still marked only at its end. A backup that makes a part from its own runs is never judged.
 - Small answers keep their own way round a slow holder (`AnswerWriter`). They can choose another partition, which needs no return, and can avoid a slow owner too.
 - A copy that ends after its stage is not counted in the query's bytes.
+
+**Found later, and open.** `FAULT_OF_A_STAND_IN` fails on seed 7008 at `c0a93b6d`, with 62.9 s lost. About 30 s of that seem to be the drill's own wait. The other 33 are real: after a disk was emptied, the query ended only once the slow node had healed.

@@ -18,10 +18,14 @@ and each figure is from a single run. One thread sent 92 to 99 MB/s, all to all.
 | tasks, `559acc9b` | 49 | 369 | 369 | 5.5 | 52 | 54 | 11,033 |
 | with slow nodes spared and stand-ins, but staged on only 31 machines | 94 | 262 | 324 | 4.5 | 27 | 55 | 11,042 |
 | staged on all, `2dc4e70a` | 48 | **186** | **283** | 3.9 | 8 | 55 | 10,938 |
+| the same, with a machine lost for good at 100 s | 49 | 201 | 261 | 3.6 | 8 | 56 | 11,310 |
 
-Shortest paths over the third of those loads took 147 s with no machine lost, and were exact.
+The lost machine cost 15 s until the acknowledgement, which is within the spread that slow machines cause, and one epoch. Shortest paths were exact over the third load, in 147 s, and over the last, in 115 s on 63 machines.
+No machine was lost in them, their limit is 22 s, and the build did not yet [wait out silences](../decisions/remedies-that-cost-less.md).
 
-The last of those runs, in the kernel's counters:
+The realistic universe then loaded on those 63 machines in 108 s, and 118 s until the last copy. Its limit is 35 s. It sent 21 bytes a row, and no query checked it.
+
+The fourth run, in the kernel's counters:
 
 | phase | seconds | computing, % | sending | on disk | upkeep | stolen | waiting | MB sent by each |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -34,3 +38,22 @@ The last of those runs, in the kernel's counters:
 - **Sending costs more than the limit allows for.** It takes 93 processor seconds on each machine, which is 12 ns a byte with TLS. A machine sent 75 to 90 MB/s once copies were flowing, and about 40 during the first 45 s, when it only pulled and its JVM was still compiling.
 - **Makers were short of memory.** On the machine that we profiled, 11% of the processor time went on packing sorted rows into runs that were merged again at once.
 - **The last copies wait for the slowest machine.** One lost 55% of its processors for the whole run, and took its copies from the stand-ins for 98 s more. Every part had three copies meanwhile.
+- **Staging leaves machines idle,** for 25% to 39% of their time. We have not traced that. The leader was the least idle machine in both runs.
+
+## On one machine
+These are of `5ab765d4` and `4719ff91`, in turns on 32 quiet cores. The small loads are whole commands against four fresh nodes of four threads: the median of three runs, and their range. The generated ones are of `4047323c`.
+
+| seconds | `4719ff91` | tasks |
+| --- | --- | --- |
+| a file of 100 rows | 0.99 (0.97 to 1.13) | 1.19 (1.10 to 1.37) |
+| of 20,000 | 1.29 (1.17 to 1.34) | 1.39 (1.29 to 1.43) |
+| of a million | 1.44 (1.26 to 1.68) | 1.59 (1.59 to 1.65) |
+| generating 100,000 | 1.60 (1.44 to 1.62) | 1.81 (1.49 to 1.95) |
+| generating 100 million | 7.9 (6.6 to 10.8) | 8.5 (7.0 to 11.4) |
+
+**So small loads are 0.1 to 0.2 s slower, where they should be no slower.** We have not traced it. A command that only printed an error was 0.05 s slower too.
+
+Twenty nodes were stopped and continued by a seeded schedule, in a single run. The universe's load took 1.02 times as long as when calm, the forest's 1.02, and shortest paths 1.35, with equal answers.
+
+One node of 448 MB with four partitions loaded 120 million rows in 53 s, and in 83 s with its page cache cut to 150 MB. With ample cache `4719ff91` took 42 s, and a third less processor time:
+a maker that is so short of memory sorts each slice in several runs, so it merges twice. Slices that follow the memory would mend that.
