@@ -1,4 +1,5 @@
 package org.accrete.control.data;
+import java.util.stream.LongStream;
 
 import java.util.List;
 import java.util.OptionalDouble;
@@ -50,14 +51,26 @@ final class UnrecordedTimeUnits {
     return Math.abs(Math.log(one.getAsDouble() / other.getAsDouble())) > Math.log(MOST_RATIO);
   }
 
-  /** The median of the sampled sizes, which a mark such as the year 9999 does not move. */
+  /**
+   * The median of the sampled sizes, which a mark such as the year 9999 does not move. A small
+   * table's sample may hold only missing times, and then its bounds are taken.
+   */
   private static OptionalDouble typicalSize(List<Statistics> tables, int column, Type type) {
+    OptionalDouble sampled = medianSize(tables.stream().flatMap(table -> table.sample().stream()).mapToLong(row -> row.values()[column]), type);
+    return sampled.isPresent()
+        ? sampled
+        : medianSize(
+            tables.stream()
+                .flatMap(table -> table.bounds().stream().skip(column).limit(1))
+                .filter(bounds -> bounds.least() <= bounds.greatest() && !bounds.equals(Statistics.ColumnBounds.UNKNOWN))
+                .flatMapToLong(bounds -> LongStream.of(bounds.least(), bounds.greatest()))
+                .map(type::sortable),
+            type);
+  }
+
+  private static OptionalDouble medianSize(LongStream values, Type type) {
     double[] sizes =
-        tables.stream()
-            .flatMap(table -> table.sample().stream())
-            .mapToLong(row -> row.values()[column])
-            .mapToDouble(
-                bits -> Math.abs(type == Type.FLOAT ? Double.longBitsToDouble(bits) : bits))
+        values.mapToDouble(bits -> Math.abs(type == Type.FLOAT ? Double.longBitsToDouble(bits) : bits))
             // Missing times are often 0 or -1.
             .filter(size -> size > 1)
             .sorted()
