@@ -39,6 +39,7 @@ On one machine, with four nodes of two threads and 40 to 80 million rows, a load
 - That one maker's word that a source is late can be believed. The slow maker called every source late, and the client made blocks again without end. Now half of the makers, and at least three, must agree.
 - That blocks should be spread evenly. The fast machines' surplus was sent to the slowest ones.
 - That a task is always short. Partitions follow the cores and not the rows, so a task grows with the load.
+- That a task's progress is its share of finished inputs. A few long ones all end together, so sound attempts looked stuck and were run twice. `CostPerRowTest`'s load took 113 simulated seconds, and takes 73 now that rows count.
 - That sixteen small tasks could run at once. A task's buffers are on the heap, and they ended a node of 512 MB. Now only tasks of under 256 KB do.
 - That the client uses every node. It never again trusted one that had been joining when it first asked, and one run staged on 31 of 64 machines. That fault was older than this design.
 

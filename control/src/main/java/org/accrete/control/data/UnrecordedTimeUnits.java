@@ -1,8 +1,8 @@
 package org.accrete.control.data;
-import java.util.stream.LongStream;
 
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.stream.LongStream;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
@@ -56,13 +56,20 @@ final class UnrecordedTimeUnits {
    * table's sample may hold only missing times, and then its bounds are taken.
    */
   private static OptionalDouble typicalSize(List<Statistics> tables, int column, Type type) {
-    OptionalDouble sampled = medianSize(tables.stream().flatMap(table -> table.sample().stream()).mapToLong(row -> row.values()[column]), type);
+    OptionalDouble sampled =
+        medianSize(
+            tables.stream()
+                .flatMap(table -> table.sample().stream())
+                .mapToLong(row -> row.values()[column]),
+            type);
     return sampled.isPresent()
         ? sampled
         : medianSize(
             tables.stream()
                 .flatMap(table -> table.bounds().stream().skip(column).limit(1))
-                .filter(bounds -> bounds.least() <= bounds.greatest() && !bounds.equals(Statistics.ColumnBounds.UNKNOWN))
+                .filter(bounds ->
+                    bounds.least() <= bounds.greatest()
+                        && !bounds.equals(Statistics.ColumnBounds.UNKNOWN))
                 .flatMapToLong(bounds -> LongStream.of(bounds.least(), bounds.greatest()))
                 .map(type::sortable),
             type);
@@ -70,7 +77,9 @@ final class UnrecordedTimeUnits {
 
   private static OptionalDouble medianSize(LongStream values, Type type) {
     double[] sizes =
-        values.mapToDouble(bits -> Math.abs(type == Type.FLOAT ? Double.longBitsToDouble(bits) : bits))
+        values
+            .mapToDouble(
+                bits -> Math.abs(type == Type.FLOAT ? Double.longBitsToDouble(bits) : bits))
             // Missing times are often 0 or -1.
             .filter(size -> size > 1)
             .sorted()

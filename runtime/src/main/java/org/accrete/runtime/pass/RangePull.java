@@ -117,8 +117,19 @@ final class RangePull {
     return completed == positions.length;
   }
 
+  /** Inputs that are begun count too, since a few long ones may all end together. */
   double done() {
-    return (double) completed / Math.max(1, positions.length);
+    double sum = completed;
+    for (int input = complete.nextClearBit(0);
+        input < positions.length;
+        input = complete.nextClearBit(input + 1)) {
+      sum += (double) positions[input] / Math.max(positions[input] + 1L, usualRows(input));
+    }
+    return sum / Math.max(1, positions.length);
+  }
+
+  private long usualRows(int input) {
+    return pass.inputs().get(input).part().rows() / pass.partitions() / pass.slices();
   }
 
   /** Whether it waits only for sources that are late, or for inputs that have no holder. */
@@ -255,7 +266,7 @@ final class RangePull {
     for (long rows = 0; count < inputs.length && rows < requestRows && peek(source) >= 0; ) {
       int input = source.inputs.removeFirst();
       inputs[count++] = input;
-      long usualRows = pass.inputs().get(input).part().rows() / pass.partitions() / pass.slices();
+      long usualRows = usualRows(input);
       // A range that has outgrown its estimate, as a hub's does, may be of any length.
       rows +=
           positions[input] > 2 * usualRows

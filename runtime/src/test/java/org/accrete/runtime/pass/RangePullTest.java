@@ -78,6 +78,15 @@ class RangePullTest {
     assertEquals(taken.length - LENGTH, Arrays.stream(taken).sum());
   }
 
+  @Test
+  void rowsCountAsDoneBeforeTheirInputEnds() {
+    RangePull pull = pull(order(_ -> List.of(node(0))));
+    for (int input = 0; input < INPUTS; input++) {
+      assertTrue(pull.take(new RangeMessage.Piece(input, 0, LENGTH / 5, false, LENGTH / 5, 0)));
+    }
+    assertEquals(0.2, pull.done(), 1e-9);
+  }
+
   private void answerAllBut(RangePull pull, NodeId silent) {
     for (int step = 0; step < 1_000; step++) {
       advance(pull);
