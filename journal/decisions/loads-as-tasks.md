@@ -28,9 +28,9 @@ change of members stopped them all. A load has no recursion, and needs none of t
 
 | | network, before | after | disk, before | after |
 | --- | --- | --- | --- | --- |
-| deep forest | 65.7 | 55.4 | 85.1 | 68.8 |
+| deep forest | 65.7 | 49.5 | 85.1 | 68.8 |
 | realistic graph | 63.0 | 44.6 | 79.4 | 61.3 |
-| realistic universe | 22.0 | 21.7 | 27.4 | 24.8 |
+| realistic universe | 22.0 | 20.6 | 27.4 | 24.8 |
 
 On one machine, with four nodes of two threads and 40 to 80 million rows, a load takes 10% to 20% *more* processor time than before. The old stage took no checkpoints when it was short, and a pass groups, surveys and serves.
 
