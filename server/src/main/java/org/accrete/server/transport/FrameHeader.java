@@ -6,25 +6,29 @@ import java.util.zip.CRC32C;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.wire.MalformedMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What precedes each frame on a link: its length (four bytes), its traffic's ordinal (one), its
  * CRC-32C (four), and the CRC-32C of those nine bytes. TCP's own checksum misses too much, and a
- * link need not have TLS. A mismatch closes the connection, and the frames count as lost.
+ * link need not have TLS. A mismatch closes the connection.
+ *
+ * @param traffic null for a {@link Receipt}
  */
-record FrameHeader(int length, Traffic traffic, int checksum) {
+record FrameHeader(int length, @Nullable Traffic traffic, int checksum) {
   private static final int FIELD_BYTES = 2 * Integer.BYTES + 1;
   static final int BYTES = FIELD_BYTES + Integer.BYTES;
 
+  private static final int RECEIPT = -1;
   private static final List<Traffic> TRAFFICS = List.of(Traffic.values());
 
-  static FrameHeader of(Traffic traffic, byte[] frame) {
+  static FrameHeader of(@Nullable Traffic traffic, byte[] frame) {
     return new FrameHeader(frame.length, traffic, crc(frame, frame.length));
   }
 
   byte[] encode() {
     ByteBuffer out = ByteBuffer.allocate(BYTES);
-    out.putInt(length).put((byte) traffic.ordinal()).putInt(checksum);
+    out.putInt(length).put((byte) (traffic == null ? RECEIPT : traffic.ordinal())).putInt(checksum);
     return out.putInt(crc(out.array(), FIELD_BYTES)).array();
   }
 
@@ -37,11 +41,11 @@ record FrameHeader(int length, Traffic traffic, int checksum) {
       throw new MalformedMessage("a frame's header was damaged on its way");
     } else if (length < 0
         || length > Network.MAX_FRAME_BYTES
-        || traffic < 0
+        || traffic < RECEIPT
         || traffic >= TRAFFICS.size()) {
       throw new MalformedMessage("there is no frame of " + length + " bytes and kind " + traffic);
     }
-    return new FrameHeader(length, TRAFFICS.get(traffic), checksum);
+    return new FrameHeader(length, traffic == RECEIPT ? null : TRAFFICS.get(traffic), checksum);
   }
 
   void verify(byte[] frame) {

@@ -19,6 +19,8 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private final NodeId peer;
   private final Network.Receiver receiver;
   private final Sockets sockets;
+  private final FactStreams streams;
+  private final LinkListener watcher;
   private final byte[] header = new byte[FrameHeader.BYTES];
   private byte[] filling = header;
 
@@ -30,13 +32,23 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   /** The loop that the connection belongs on, once that is known. */
   private @Nullable EventLoop home;
 
-  FrameReader(NodeId peer, Network.Receiver receiver, Sockets sockets) {
+  /** Present once the dialler has opened a stream of facts. */
+  private @Nullable IncomingStream stream;
+
+  FrameReader(
+      NodeId peer,
+      Network.Receiver receiver,
+      Sockets sockets,
+      FactStreams streams,
+      LinkListener watcher) {
+    this.streams = streams;
+    this.watcher = watcher;
     this.peer = peer;
     this.receiver = receiver;
     this.sockets = sockets;
   }
 
-  /** Closes one connection. Its sender sees that, and reports the frames as lost. */
+  /** Closes one connection. Its sender sees that, and resumes its facts or reports a loss. */
   static void closeOnError(ChannelHandlerContext context, Throwable cause) {
     if (context.channel().isOpen() && !(cause instanceof IOException)) {
       LOG.log(
@@ -73,7 +85,22 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     announced = null;
     filling = header;
     filled = 0;
-    deliver(context, ofFrame.traffic(), frame);
+    Traffic traffic = ofFrame.traffic();
+    if (traffic == null) {
+      takeReceipt(context, Receipt.decode(frame));
+    } else if (stream == null || stream.count(context.channel(), frame.length)) {
+      deliver(context, traffic, frame);
+    } else {
+      context.close();
+    }
+  }
+
+  private void takeReceipt(ChannelHandlerContext context, Receipt receipt) {
+    if (stream == null) {
+      stream = streams.resume(peer, receipt, context.channel());
+    } else {
+      streams.to(peer).confirm(receipt);
+    }
   }
 
   @Override
@@ -95,15 +122,21 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       channel.deregister().addListener(_ -> loop.register(channel));
     }
     if (!lane.mayWait() || home.inEventLoop()) {
-      receiver.receive(peer, traffic, frame);
-      return;
+      handOn(context, traffic, frame);
+    } else {
+      home.execute(() -> handOn(context, traffic, frame));
     }
-    home.execute(() -> {
-      try {
-        receiver.receive(peer, traffic, frame);
-      } catch (RuntimeException | Error failure) {
-        closeOnError(context, failure);
+  }
+
+  /** A frame of facts has been counted and will not come again, so its failure is reported here. */
+  private void handOn(ChannelHandlerContext context, Traffic traffic, byte[] frame) {
+    try {
+      receiver.receive(peer, traffic, frame);
+    } catch (RuntimeException | Error failure) {
+      if (traffic.travelsWithFacts()) {
+        watcher.linkBroken(peer, true);
       }
-    });
+      closeOnError(context, failure);
+    }
   }
 }

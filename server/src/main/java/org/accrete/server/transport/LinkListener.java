@@ -5,11 +5,11 @@ import org.accrete.core.env.NodeId;
 /** Hears about trouble with peers, and says how links are used. On any thread, without blocking. */
 public interface LinkListener {
   /**
-   * Frames sent to this peer before now may have been lost. A call follows every loss but that of
-   * {@code PARTS} frames from a full queue.
+   * Frames sent to this peer before now may have been lost, or one of its facts could not be taken.
+   * A call follows every loss but that of {@code PARTS} frames from a full queue.
    *
-   * @param ofFacts whether the lane carries facts. Nobody repeats those, so only an epoch makes
-   *     their loss good
+   * @param ofFacts whether the lane carries facts. Those are lost only if the link could not be
+   *     resumed or its queue overflowed, and then only an epoch makes their loss good
    */
   void linkBroken(NodeId peer, boolean ofFacts);
 

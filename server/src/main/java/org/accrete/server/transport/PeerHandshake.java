@@ -24,7 +24,8 @@ import org.accrete.core.wire.MalformedMessage;
  * the cluster's secret, of its sender's role and of both ends' addresses and fresh nonces. So it is
  * of no use on another connection, and one that is relayed from another node names that node.
  *
- * <p>Only then does the dialler send frames. Each is a {@link FrameHeader} and its bytes.
+ * <p>Only then does the dialler send frames. Each is a {@link FrameHeader} and its bytes. A link of
+ * facts first exchanges {@link Receipt}s.
  */
 final class PeerHandshake {
   /** Cannot begin an HTTP request. The last byte is the protocol's version. */

@@ -11,8 +11,8 @@ import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -30,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or
  * followed by {@link LinkListener#linkBroken}. Frames are lost only when the queue refuses them or
- * a connection or a dial ends, and both report afterwards. Facts outlast failed dials for a while,
- * since losing them costs an epoch. Apart from {@link #send}, everything runs on the link's event
- * loop.
+ * the link gives up, and both report afterwards. A link of facts gives up only if its peer is gone,
+ * has been evicted or stays out of reach, since losing them costs an epoch. Until then it dials
+ * again, and resumes. Other links give up with each connection or dial. Apart from {@link #send},
+ * everything runs on the link's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class PeerLink {
@@ -52,16 +53,24 @@ final class PeerLink {
       PeerHandshake handshake,
       LinkListener watcher,
       HeapBudget heap,
+      FactStreams streams,
       LongAdder bytesSent,
       WriteRateLimiter budget,
       Duration longestIdle,
       Predicate<NodeId> hasDataLink) {}
+
+  /** Since when a link of facts has been failing, with no newer receipt than this. */
+  private record Outage(long sinceNanos, Receipt receipt) {}
 
   private final Shared shared;
   private final NodeId peer;
   private final TrafficClass lane;
   private final EventLoop loop;
   private final SendQueue queue;
+
+  /** Present for the lane of facts. */
+  private final @Nullable RetainedFrames retained;
+
   private final WriteCoalescer coalescer;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
@@ -70,7 +79,7 @@ final class PeerLink {
   private volatile boolean authenticated;
   private boolean carriedFrames;
   private int probesLeft;
-  private OptionalLong failingSinceNanos = OptionalLong.empty();
+  private @Nullable Outage outage;
   private long wroteAtNanos = System.nanoTime();
   private long complainAtNanos = System.nanoTime();
 
@@ -80,6 +89,7 @@ final class PeerLink {
     this.lane = lane;
     this.loop = shared.sockets().loopFor(lane);
     this.queue = new SendQueue(shared.heap());
+    this.retained = lane == TrafficClass.FACTS ? shared.streams().to(peer) : null;
     this.coalescer = new WriteCoalescer(loop, () -> onLoop(this::flush));
   }
 
@@ -109,9 +119,21 @@ final class PeerLink {
     });
   }
 
-  /** Ends the connection, if there is one. The next frame dials afresh. */
+  /** Gives up what has been begun, if anything has. The next frame dials afresh. */
   void disconnect() {
-    onLoop(() -> Optional.ofNullable(channel).ifPresent(Channel::close));
+    onLoop(() -> {
+      if (channel != null || awaitsReceipt()) {
+        giveUp();
+      }
+    });
+  }
+
+  private boolean awaitsReceipt() {
+    return retained != null && retained.awaitsReceipt();
+  }
+
+  private boolean hasUndelivered() {
+    return !queue.isEmpty() || awaitsReceipt();
   }
 
   private void scheduleFlush() {
@@ -133,7 +155,7 @@ final class PeerLink {
       if (authenticated) {
         write(channel);
       }
-    } else if (!dialling && (!queue.isEmpty() || probesLeft > 0)) {
+    } else if (!dialling && (hasUndelivered() || probesLeft > 0)) {
       dialling = true;
       probesLeft = Math.max(0, probesLeft - 1);
       Thread.startVirtualThread(this::resolveAndDial);
@@ -149,7 +171,11 @@ final class PeerLink {
 
   private void write(Channel open) {
     for (int i = 0; i < WRITES_PER_TURN && open.isWritable() && !queue.isEmpty(); i++) {
-      ByteBuf bytes = queue.take(open.alloc());
+      ByteBuf bytes =
+          retained == null
+              ? queue.take(open.alloc(), Optional::empty, _ -> {})
+              : queue.take(
+                  open.alloc(), () -> shared.streams().takeReceiptFor(peer), retained::add);
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       if (lane == TrafficClass.FACTS) {
@@ -182,7 +208,7 @@ final class PeerLink {
       InetSocketAddress address = shared.sockets().locate(peer);
       onLoop(() -> dial(address));
     } catch (IllegalArgumentException notAnAddress) {
-      onLoop(this::dialFailed);
+      onLoop(this::ended);
     }
   }
 
@@ -196,32 +222,16 @@ final class PeerLink {
         probesLeft = 0;
         if (Sockets.isRefusal(attempt.cause())) {
           shared.watcher().peerRefused(peer);
-          ended();
-        } else {
-          dialFailed();
+          giveUp();
         }
+        ended();
       }
     });
-  }
-
-  /** A starved peer may be too slow to answer, and nothing has been lost yet. */
-  private void dialFailed() {
-    long now = System.nanoTime();
-    failingSinceNanos = OptionalLong.of(failingSinceNanos.orElse(now));
-    if (lane == TrafficClass.FACTS
-        && !queue.isEmpty()
-        && !loop.isShuttingDown()
-        && now - failingSinceNanos.getAsLong() < shared.longestIdle().toNanos()) {
-      loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
-    } else {
-      ended();
-    }
   }
 
   private void connected(Channel open) {
     authenticated = false;
     channel = open;
-    failingSinceNanos = OptionalLong.empty();
     dialling = false;
 
     long idleNanos = lane.idleNanos(shared.longestIdle());
@@ -238,32 +248,67 @@ final class PeerLink {
               }
             }));
     if (open.isActive()) {
-      Runnable begin =
-          () -> {
-            open.pipeline().addLast(new Events());
-            if (open.equals(channel)) {
-              authenticated = true;
-              scheduleFlush();
-            }
-          };
       open.pipeline()
           .addLast(
               new DiallerHandshake(
-                  shared.handshake(), peer, shared.sockets().handshakeTimeoutMillis(), begin));
+                  shared.handshake(),
+                  peer,
+                  shared.sockets().handshakeTimeoutMillis(),
+                  () -> greeted(open)));
+    }
+  }
+
+  private void greeted(Channel open) {
+    RetainedFrames stream = retained;
+    if (stream == null) {
+      begin(open);
+    } else {
+      open.pipeline()
+          .addLast(
+              new ReceiptReader(
+                  stream,
+                  shared.sockets().handshakeTimeoutMillis(),
+                  answer -> resume(open, stream, answer)));
+    }
+    open.pipeline().addLast(new Events());
+  }
+
+  private void resume(Channel open, RetainedFrames stream, Receipt answer) {
+    if (open.equals(channel)) {
+      Optional<List<SendQueue.Queued>> missing = stream.resume(answer);
+      queue.putBack(missing.orElse(List.of()));
+      if (missing.isEmpty()) {
+        reportBreak();
+      }
+      wroteAtNanos = System.nanoTime();
+      begin(open);
+    }
+  }
+
+  private void begin(Channel open) {
+    if (open.equals(channel) && open.isOpen()) {
+      authenticated = true;
+      scheduleFlush();
     }
   }
 
   /**
    * Joining, probing and loading dial nodes that are not neighbours, and those links would add up
-   * to a full mesh. The system still delivers what was written, and by now a connection with
-   * unacknowledged facts has failed. A peer that is sent data is probed every few seconds, so its
-   * urgent link stays open for as long.
+   * to a full mesh. The system still delivers what was written. If facts have no receipt by now, a
+   * new connection finds out what became of them. A peer that is sent data is probed every few
+   * seconds, so its urgent link stays open for as long.
    */
   private void retireIfIdle(Channel open) {
-    if (open.equals(channel)
-        && queue.isEmpty()
-        && System.nanoTime() - wroteAtNanos > lane.idleNanos(shared.longestIdle())
-        && !shared.watcher().isNeighbour(peer)
+    if (!open.equals(channel)
+        || !queue.isEmpty()
+        || System.nanoTime() - wroteAtNanos <= lane.idleNanos(shared.longestIdle())) {
+      return;
+    }
+    if (awaitsReceipt()) {
+      if (authenticated) {
+        open.close();
+      }
+    } else if (!shared.watcher().isNeighbour(peer)
         && !(lane == TrafficClass.URGENT && shared.hasDataLink().test(peer))) {
       channel = null;
       carriedFrames = false;
@@ -277,16 +322,41 @@ final class PeerLink {
       return;
     }
     probesLeft = carriedFrames ? PROBES : probesLeft;
-    failingSinceNanos = OptionalLong.empty();
-    boolean lostFrames = queue.clear() || carriedFrames;
     channel = null;
+    if (!mayResume()) {
+      giveUp();
+    }
     carriedFrames = false;
     dialling = true;
+    loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
 
-    if (lostFrames) {
+  /** A starved peer may be too slow to answer, and nothing has been lost yet. */
+  private boolean mayResume() {
+    if (retained == null) {
+      return false;
+    }
+    if (!hasUndelivered()) {
+      outage = null;
+      return true;
+    }
+    Receipt last = retained.lastReceipt();
+    if (outage == null || !outage.receipt().equals(last)) {
+      outage = new Outage(System.nanoTime(), last);
+    }
+    return System.nanoTime() - outage.sinceNanos() < shared.longestIdle().toNanos();
+  }
+
+  private void giveUp() {
+    boolean lostWritten = retained == null ? carriedFrames : retained.abandon();
+    boolean lostQueued = queue.clear();
+    outage = null;
+    authenticated = false;
+    carriedFrames = false;
+    Optional.ofNullable(channel).ifPresent(Channel::close);
+    if (lostWritten || lostQueued) {
       reportBreak();
     }
-    loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void reportBreak() {
@@ -312,7 +382,7 @@ final class PeerLink {
       scheduleFlush();
     }
 
-    /** A peer sends nothing after the handshake. */
+    /** A peer sends nothing after the handshake, but receipts for facts. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object answer) {
       ReferenceCountUtil.release(answer);

@@ -2,9 +2,13 @@ package org.accrete.server.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.memory.HeapBudget;
 
@@ -16,6 +20,8 @@ import org.accrete.core.memory.HeapBudget;
  */
 final class SendQueue {
   private static final int WRITE_BYTES = 128 << 10;
+
+  /** Also room for a header and a receipt, in a write that is sized by what is queued. */
   private static final int OVERHEAD_BYTES = 64;
 
   /** What a link may hold however much the others do. */
@@ -25,9 +31,13 @@ final class SendQueue {
   private static final long REPLY_BACKLOG_BYTES = 4 << 20;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Queued(FrameHeader header, byte[] frame) {}
+  record Queued(FrameHeader header, byte[] frame) {
+    long heapBytes() {
+      return (long) frame.length + OVERHEAD_BYTES;
+    }
+  }
 
-  private final Queue<Queued> frames = new ConcurrentLinkedQueue<>();
+  private final Deque<Queued> frames = new ConcurrentLinkedDeque<>();
   private final AtomicLong bytes = new AtomicLong();
   private final HeapBudget heap;
 
@@ -63,8 +73,9 @@ final class SendQueue {
         && (held > heap.leasableBytes() / 3 || !heap.mayQueue(isSheddable(traffic)))) {
       return false;
     }
-    account((long) frame.length + OVERHEAD_BYTES);
-    frames.add(new Queued(FrameHeader.of(traffic, frame), frame));
+    Queued queued = new Queued(FrameHeader.of(traffic, frame), frame);
+    account(queued.heapBytes());
+    frames.add(queued);
     return true;
   }
 
@@ -77,12 +88,24 @@ final class SendQueue {
     return frames.isEmpty();
   }
 
-  /** The next bytes for the socket: many small frames together, or a slice of a large one. */
-  ByteBuf take(ByteBufAllocator allocator) {
+  /**
+   * The next bytes for the socket: many small frames together, or a slice of a large one.
+   *
+   * @param receipts asked once at most, for a receipt to go between two frames
+   * @param onTaken gets each frame whose last byte is taken
+   */
+  ByteBuf take(
+      ByteBufAllocator allocator, Supplier<Optional<Receipt>> receipts, Consumer<Queued> onTaken) {
+    boolean hasAsked = false;
     ByteBuf out = allocator.ioBuffer((int) Math.min(WRITE_BYTES, bytes.get()));
     for (Queued next;
-        out.writableBytes() >= FrameHeader.BYTES && (next = frames.peek()) != null; ) {
+        out.writableBytes() >= Receipt.BYTES + FrameHeader.BYTES
+            && (next = frames.peek()) != null; ) {
       if (taken < 0) {
+        if (!hasAsked) {
+          hasAsked = true;
+          receipts.get().ifPresent(receipt -> receipt.writeTo(out));
+        }
         out.writeBytes(next.header().encode());
         taken = 0;
       }
@@ -91,9 +114,19 @@ final class SendQueue {
       taken += count;
       if (taken == next.frame().length) {
         removeFirst();
+        onTaken.accept(next);
       }
     }
     return out;
+  }
+
+  /** A new connection begins with these frames, and then has the whole of the first that waits. */
+  void putBack(List<Queued> again) {
+    taken = -1;
+    for (Queued frame : again.reversed()) {
+      account(frame.heapBytes());
+      frames.addFirst(frame);
+    }
   }
 
   /** Drops everything, and says whether there was anything. */
@@ -106,7 +139,7 @@ final class SendQueue {
   }
 
   private void removeFirst() {
-    account(-((long) frames.remove().frame().length + OVERHEAD_BYTES));
+    account(-frames.remove().heapBytes());
     taken = -1;
   }
 

@@ -101,6 +101,7 @@ public final class TcpTransport implements Network, AutoCloseable {
       HeapBudget heap,
       Consumer<ChannelPipeline> clients)
       throws IOException {
+    FactStreams streams = new FactStreams(heap, longestIdle);
     listening =
         new Listening(
             receiver,
@@ -109,6 +110,7 @@ public final class TcpTransport implements Network, AutoCloseable {
                 handshake,
                 watcher,
                 heap,
+                streams,
                 bytesSent,
                 budget,
                 longestIdle,
@@ -121,7 +123,7 @@ public final class TcpTransport implements Network, AutoCloseable {
                 handshake,
                 silent,
                 buildMismatches,
-                peer -> new FrameReader(peer, receiver, sockets),
+                peer -> new FrameReader(peer, receiver, sockets, streams, watcher),
                 clients));
   }
 
@@ -172,8 +174,9 @@ public final class TcpTransport implements Network, AutoCloseable {
   }
 
   /**
-   * Closes the connections to a process that is gone. A machine that loses power resets none, and
-   * each would swallow frames meant for its next process, at the price of an epoch.
+   * Closes the connections to a process that is gone or evicted, and never resumes them. A machine
+   * that loses power resets none, and each would swallow frames meant for its next process, at the
+   * price of an epoch.
    */
   public void disconnect(NodeId peer) {
     for (TrafficClass lane : TrafficClass.values()) {
@@ -189,6 +192,12 @@ public final class TcpTransport implements Network, AutoCloseable {
   /** Everything written to peers so far, before TLS. */
   public long bytesSent() {
     return bytesSent.sum();
+  }
+
+  /** Of the facts that have been written, and have no receipt yet. */
+  long retainedBytes() {
+    Listening now = listening;
+    return now == null ? 0 : now.shared().streams().retainedBytes();
   }
 
   @Override

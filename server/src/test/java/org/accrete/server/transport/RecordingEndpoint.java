@@ -4,6 +4,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -20,12 +22,18 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent")
   record Received(NodeId from, Traffic traffic, byte[] frame) {}
 
+  static final byte[] POISON = {-1, -2, -3, -4, -5};
+
   final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> lostFacts = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
   final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
   final Set<String> receivingThreads = ConcurrentHashMap.newKeySet();
+
+  /** Peers that are dialled at another port than their own. */
+  final Map<NodeId, Integer> detours = new ConcurrentHashMap<>();
+
   final AtomicInteger dials = new AtomicInteger();
 
   /** So many dials find no address. */
@@ -47,6 +55,17 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   RecordingEndpoint(
       int port, String secret, String build, Optional<NodeTls> tls, Duration longestIdle)
       throws IOException {
+    this(port, secret, build, tls, longestIdle, Runtime.getRuntime().maxMemory() / 2);
+  }
+
+  RecordingEndpoint(
+      int port,
+      String secret,
+      String build,
+      Optional<NodeTls> tls,
+      Duration longestIdle,
+      long heapBytes)
+      throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
     transport = new TcpTransport(id, secret, build, new Sockets(this::locate, tls, 1), longestIdle);
@@ -54,11 +73,14 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
       transport.listen(
           Sockets.resolve(id.address()),
           (from, traffic, frame) -> {
+            if (Arrays.equals(frame, POISON)) {
+              throw new IllegalStateException("a frame that cannot be taken");
+            }
             receivingThreads.add(Thread.currentThread().getName());
             received.add(new Received(from, traffic, frame));
           },
           this,
-          new HeapBudget(Runtime.getRuntime().maxMemory() / 2),
+          new HeapBudget(heapBytes),
           pipeline -> pipeline.addLast(new Echo()));
     } catch (IOException taken) {
       transport.close();
@@ -67,7 +89,10 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   }
 
   private String locate(NodeId peer) {
-    return dials.incrementAndGet() <= failingDials ? "nowhere" : peer.address();
+    if (dials.incrementAndGet() <= failingDials) {
+      return "nowhere";
+    }
+    return detours.containsKey(peer) ? "127.0.0.1:" + detours.get(peer) : peer.address();
   }
 
   @Override

@@ -125,7 +125,7 @@ class TcpTransportTest {
       NodeId stranger = new NodeId("127.0.0.1:" + peer.getLocalPort());
       sender.strangers.add(stranger);
       for (byte letter = 1; letter <= 2; letter++) {
-        sender.transport.send(stranger, Traffic.FACTS, new byte[] {letter});
+        sender.transport.send(stranger, Traffic.PARTS, new byte[] {letter});
         try (Socket link = peer.accept()) {
           challenge(link, stranger);
           byte[] untilClosed = link.getInputStream().readAllBytes();
