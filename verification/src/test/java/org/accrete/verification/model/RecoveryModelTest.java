@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Has Spin search every interleaving of the models in {@code model/}. */
@@ -20,7 +21,8 @@ class RecoveryModelTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"recovery.pml", "elimination.pml", "parents.pml", "flood.pml"})
+  @ValueSource(
+      strings = {"recovery.pml", "elimination.pml", "parents.pml", "flood.pml", "links.pml"})
   void noInterleavingFinishesWithAFactMissing(String model) throws Exception {
     String verdict = search(model, "INTACT");
     assertTrue(verdict.contains("errors: 0"), verdict);
@@ -75,6 +77,25 @@ class RecoveryModelTest {
   void aRestoredParentMustWaitForItsPairs(String flaw) throws Exception {
     String verdict = search("parents.pml", flaw);
     assertTrue(verdict.contains("assertion violated ((covered"), verdict);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NO_FENCE, duplicated",
+    "FROM_RECEIPT, duplicated",
+    "ANY_STREAM, duplicated",
+    "TRUSTS_WRITES, missing",
+    "IGNORES_GAPS, missing",
+    "OUTLIVES_EVICTION, barred",
+    "NEVER_RESUMES, repeated"
+  })
+  void eachSafeguardOfAResumedLinkIsNeeded(String flaw, String claim) throws Exception {
+    String verdict = search("links.pml", flaw);
+    assertTrue(
+        verdict
+            .lines()
+            .anyMatch(line -> line.contains("assertion violated") && line.contains(claim)),
+        verdict);
   }
 
   private String search(String model, String variant) throws IOException, InterruptedException {
