@@ -196,7 +196,7 @@ final class FaultInjector {
             kinds,
             random.oneOf(
                 BlockedFrames.HELD,
-                BlockedFrames.HELD,
+                BlockedFrames.RESUMED,
                 BlockedFrames.RESET,
                 BlockedFrames.RESET,
                 BlockedFrames.VANISHED))

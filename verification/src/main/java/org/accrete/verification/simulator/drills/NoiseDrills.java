@@ -2,6 +2,7 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -13,6 +14,8 @@ import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
+import org.accrete.verification.simulator.world.SimulatedNetwork.LinkOutage;
 
 /** Trouble that ends by itself, and whose remedy would cost more than it does. */
 final class NoiseDrills {
@@ -21,6 +24,7 @@ final class NoiseDrills {
       List.of(
           new Drill("BRIEF_SILENCES", DrillSettings.slow(8), NoiseDrills::briefSilences),
           new Drill("LASTING_SILENCE", DrillSettings.slow(8), NoiseDrills::lastingSilence),
+          new Drill("LINKS_ARE_RESUMED", DrillSettings.slow(8), NoiseDrills::resumedLinks),
           new Drill("BRIEF_SICKNESS", DrillSettings.slow(8), NoiseDrills::briefSickness),
           new Drill("SLOW_FURTHER_BACKUP", DrillSettings.slow(8), NoiseDrills::slowFurtherBackup));
 
@@ -62,6 +66,41 @@ final class NoiseDrills {
     cluster.inject(FaultType.DESTRUCTION, victim, SECOND);
     cluster.timeline().runUntil(() -> !cluster.state().view().isLive(victim), 60 * SECOND);
     return (cluster.timeline().now() - start) / 1e9;
+  }
+
+  /**
+   * Every connection of one worker after another breaks. Only a cut that outlasts an eviction costs
+   * an epoch.
+   */
+  private static void resumedLinks(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 3_000, 3_000), 30));
+    long epoch = cluster.state().epoch().number();
+    List<NodeId> victims = cluster.random().shuffled(cluster.workers());
+    for (NodeId victim : victims.subList(0, 3)) {
+      cluster.advance(8 * SECOND);
+      breakLinks(cluster, victim, 3 * SECOND);
+    }
+    cluster.advance(8 * SECOND);
+    cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
+    cluster.assertAtMost(
+        "queries that ended too soon", cluster.status(query).state().ended() ? 1 : 0, 0);
+    breakLinks(cluster, victims.getLast(), DrillCluster.EVICTING_PAUSE);
+    cluster.assertAtMost(
+        "nodes not evicted", cluster.state().view().isLive(victims.getLast()) ? 1 : 0, 0);
+    cluster.finish(query);
+  }
+
+  private static void breakLinks(DrillCluster cluster, NodeId victim, long nanos) {
+    LinkOutage outage =
+        cluster
+            .network()
+            .outage(
+                (from, to) -> from.equals(victim) || to.equals(victim),
+                EnumSet.allOf(Traffic.class),
+                BlockedFrames.RESUMED);
+    cluster.advance(nanos);
+    outage.heal();
   }
 
   /** A worker is slow for long enough to be named, but not for a takeover to pay. */

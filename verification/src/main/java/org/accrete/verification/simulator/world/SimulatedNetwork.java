@@ -46,11 +46,22 @@ public final class SimulatedNetwork {
   public enum BlockedFrames {
     /** They arrive when the cut heals, as over a connection that outlasts it. */
     HELD,
-    /** They are lost, and when the cut heals the senders learn that their links broke. */
+    /**
+     * The connections break. Facts arrive when the cut heals, unless their links have given up, and
+     * all other frames are lost.
+     */
+    RESUMED,
+    /**
+     * They are lost, as from a queue that overflows, and when the cut heals the senders learn of
+     * it.
+     */
     RESET,
     /** They are lost, and nobody is told. */
     VANISHED
   }
+
+  /** For so long a real link of facts goes on dialling. */
+  private static final long GIVE_UP_NANOS = 15 * Timeline.SECOND;
 
   private record Link(NodeId from, NodeId to) {}
 
@@ -108,6 +119,7 @@ public final class SimulatedNetwork {
   /** The node's process has ended, perhaps with its machine's power. */
   public void detach(NodeId node) {
     connections.end(node, endpoint(node).hasPower());
+    abandonStreams(link -> link.from().equals(node) || link.to().equals(node));
   }
 
   /** Closes one node's connections to another. As with real ones, frames may have been lost. */
@@ -115,6 +127,11 @@ public final class SimulatedNetwork {
     if (connections.close(from, to)) {
       endpoint(from).linkBroken(to);
     }
+    abandonStreams(new Link(from, to)::equals);
+  }
+
+  private void abandonStreams(Predicate<Link> links) {
+    List.copyOf(outages).forEach(outage -> outage.abandon(links));
   }
 
   /** Loses this fraction of the bulk frames, each with a link that breaks and is mended at once. */
@@ -176,7 +193,7 @@ public final class SimulatedNetwork {
   private void arrive(Frame frame) {
     for (LinkOutage outage : outages) {
       if (outage.stops(frame.from(), frame.to(), frame.traffic())) {
-        outage.stopped.add(frame);
+        outage.stop(frame);
         return;
       }
     }
@@ -191,6 +208,10 @@ public final class SimulatedNetwork {
     } else {
       destination.receive(frame.from(), frame.traffic(), frame.bytes());
     }
+  }
+
+  private static Link linkOf(Frame frame) {
+    return new Link(frame.from(), frame.to());
   }
 
   private Endpoint endpoint(NodeId node) {
@@ -217,13 +238,39 @@ public final class SimulatedNetwork {
 
     public void heal() {
       outages.remove(this);
-      if (blockedFrames == BlockedFrames.HELD) {
+      if (blockedFrames == BlockedFrames.HELD || blockedFrames == BlockedFrames.RESUMED) {
         stopped.forEach(SimulatedNetwork.this::carry);
+        stopped.clear();
       } else if (blockedFrames == BlockedFrames.RESET) {
         Set<Link> broken = new LinkedHashSet<>();
         stopped.stream()
             .filter(frame -> frame.traffic().travelsWithFacts())
-            .forEach(frame -> broken.add(new Link(frame.from(), frame.to())));
+            .forEach(frame -> broken.add(linkOf(frame)));
+        broken.forEach(link -> endpoint(link.from()).linkBroken(link.to()));
+      }
+    }
+
+    private void stop(Frame frame) {
+      if (blockedFrames != BlockedFrames.RESUMED) {
+        stopped.add(frame);
+      } else if (frame.traffic().travelsWithFacts()) {
+        stopped.add(frame);
+        timeline.after(
+            GIVE_UP_NANOS,
+            () -> {
+              if (stopped.contains(frame)) {
+                abandon(linkOf(frame)::equals);
+              }
+            });
+      }
+    }
+
+    /** These links give up the facts that they retain, and say so. */
+    private void abandon(Predicate<Link> chosen) {
+      if (blockedFrames == BlockedFrames.RESUMED) {
+        List<Link> broken =
+            stopped.stream().map(SimulatedNetwork::linkOf).filter(chosen).distinct().toList();
+        stopped.removeIf(frame -> chosen.test(linkOf(frame)));
         broken.forEach(link -> endpoint(link.from()).linkBroken(link.to()));
       }
     }
