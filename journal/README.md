@@ -73,6 +73,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [Slurm jobs](decisions/slurm-jobs.md) | An agent on each machine, so that the job needs none of them |
 | [growing coordinators](decisions/growing-coordinators.md) | Three on three hosts and five on five, spread over racks; why they must also shrink |
 | [failure detection](decisions/failure-detection.md) | Noticing a lost node without blaming a healthy one |
+| [resumed links](decisions/resumed-links.md) | Numbered frames and receipts, so that a broken connection costs no epoch |
 | [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
 | [sick nodes](decisions/sick-nodes.md) | Finding slow and hung processors, disks and links by speed tests |
 | [the status without a quorum](decisions/status-without-a-quorum.md) | Naming missing nodes and lost data promptly |
