@@ -33,7 +33,8 @@ final class DeepForest {
   private final int[] descendants;
 
   private final int[] roots;
-  private final int[] progenitors;
+  private final int edgesPerTile;
+  private final Chains chains;
 
   DeepForest(GeneratorSpec spec) {
     tiles = Math.ceilDiv(spec.rows(), TILE_EDGES);
@@ -43,8 +44,11 @@ final class DeepForest {
     int snapshots = (int) spec.number(MergerHistory.SNAPSHOTS, 2, 100_000);
     descendants = shape((int) (spec.rows() / tiles), snapshots, spec.random("shape"));
     roots = IntStream.range(0, descendants.length).filter(this::isRoot).toArray();
-    progenitors = IntStream.range(0, descendants.length).filter(halo -> !isRoot(halo)).toArray();
-    order = new Permutation(tiles * progenitors.length, spec.random("order"));
+    int[] progenitors =
+        IntStream.range(0, descendants.length).filter(halo -> !isRoot(halo)).toArray();
+    edgesPerTile = progenitors.length;
+    chains = new Chains(progenitors, descendants);
+    order = new Permutation(tiles * edgesPerTile, spec.random("order"));
   }
 
   List<RowSource> sources() {
@@ -114,9 +118,10 @@ final class DeepForest {
 
   private void edge(long position, GeneratedRelation.RowAppender rows) {
     long edge = order.at(position);
-    long tile = edge / progenitors.length;
-    int halo = progenitors[(int) (edge - tile * progenitors.length)];
-    rows.add(id(tile, descendants[halo]), id(tile, halo), weight(tile, halo));
+    long tile = edge / edgesPerTile;
+    int inTile = (int) (edge - tile * edgesPerTile);
+    int halo = chains.progenitor(inTile);
+    rows.add(id(tile, chains.descendant(inTile)), id(tile, halo), weight(tile, halo));
   }
 
   private boolean isSource(long tile, int tree) {
