@@ -266,6 +266,14 @@ paths:
       summary: Have this node read or generate one task's rows, and store them
       requestBody: {content: {application/json: {schema: &task {type: object, required: [task], properties: {task: *string}}}}}
       responses: *receipt
+  /api/v1/loads/{load}/task-batches:
+    parameters: [*load]
+    post:
+      summary: Have this node run up to 64 tasks, one after another
+      requestBody: {content: {application/json: {schema: {type: object, required: [tasks], properties: {tasks: {type: array, items: *task}}}}}}
+      responses:
+        "200": {description: Each task's receipt, content: {application/json: {schema: {type: object, properties: {receipts: {type: array, items: {type: object}}}}}}}
+        default: *problem
   /api/v1/loads/{load}/progress:
     parameters: [*load]
     post:

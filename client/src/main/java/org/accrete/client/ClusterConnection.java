@@ -96,6 +96,23 @@ final class ClusterConnection {
     return knownNodes.slack();
   }
 
+  /** How many nodes it knows of. */
+  int knownNodes() {
+    return knownNodes.order(0).size();
+  }
+
+  /**
+   * Gives those of the known nodes another chance that the cluster calls well. A suspect is sent
+   * nothing, so it could never clear itself.
+   */
+  void pardonNodes() {
+    if (knownNodes.hasSuspects()) {
+      call(ApiRequest.get("cluster").asCostly(), ClusterStatus.class).nodes().stream()
+          .filter(ClusterStatus.Member::takesWork)
+          .forEach(member -> knownNodes.trust(member.id()));
+    }
+  }
+
   /** Asks for the cluster's status, and from then on uses every node that is up and well. */
   ClusterStatus discoverNodes() {
     ClusterStatus status = call(ApiRequest.get("cluster"), ClusterStatus.class);

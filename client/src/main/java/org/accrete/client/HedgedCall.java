@@ -274,11 +274,21 @@ final class HedgedCall {
     boolean started = false;
     for (String node : attempts.keySet()) {
       if (!probes.containsKey(node)) {
-        probes.put(node, RequestAttempt.start(self -> probe(node, self)));
         started = true;
+        if (isSeenWorking(node)) {
+          events.add(new Alive(node));
+        } else {
+          probes.put(node, RequestAttempt.start(self -> probe(node, self)));
+        }
       }
     }
     return started;
+  }
+
+  /** A load has hundreds of like calls under way, and their answers say as much as a probe's. */
+  private boolean isSeenWorking(String node) {
+    return knownNodes.hasJustAnswered(
+        node, List.of(request.target(), PROBE.target()), PROBE_TIMEOUT);
   }
 
   private void probe(String node, RequestAttempt attempt) {
@@ -322,6 +332,9 @@ final class HedgedCall {
           }
           return new Refused(node, error.getMessage());
         }
+      }
+      if (reply.status() == 200) {
+        knownNodes.succeeded(node, what);
       }
       if (!what.costly()) {
         knownNodes.answered(System.nanoTime() - dueNanos);

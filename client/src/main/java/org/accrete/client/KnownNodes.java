@@ -17,6 +17,8 @@ final class KnownNodes {
   private static final int SLACK_PER_LATENESS = 4;
   private static final long MOST_SLACK_NANOS = 6_000_000_000L;
 
+  private record Answer(String target, long atNanos) {}
+
   private final AtomicLong meanLateNanos = new AtomicLong();
   private final List<String> nodes;
 
@@ -25,6 +27,9 @@ final class KnownNodes {
 
   /** Nodes that are suspects only because the last status said that they take no work. */
   private final Set<String> resting = new HashSet<>();
+
+  /** By node, the last request that it answered, and when. */
+  private final Map<String, Answer> answers = new HashMap<>();
 
   private long suspicions;
 
@@ -67,6 +72,22 @@ final class KnownNodes {
   synchronized void suspect(String node) {
     resting.remove(node);
     suspects.put(node, suspicions++);
+  }
+
+  synchronized boolean hasSuspects() {
+    return !suspects.isEmpty();
+  }
+
+  synchronized void succeeded(String node, ApiRequest request) {
+    answers.put(node, new Answer(request.target(), System.nanoTime()));
+  }
+
+  /** Whether the node's last success was with one of these targets, and within this time. */
+  synchronized boolean hasJustAnswered(String node, List<String> targets, Duration time) {
+    Answer last = answers.get(node);
+    return last != null
+        && targets.contains(last.target())
+        && System.nanoTime() - last.atNanos() < time.toNanos();
   }
 
   synchronized void trust(String node) {

@@ -7,19 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -47,8 +44,8 @@ public final class Loader {
   /** Tasks, the nodes that can run them, and how many workers those have. */
   private record Share(ClusterConnection nodes, List<LoadApi.Task> tasks, int workers) {}
 
-  /** Numbered jobs, of which so many run at once. */
-  private record Jobs(int count, int threads, IntConsumer job) {}
+  /** Numbered jobs, of which so many run at once. Each says how many of the splits it stored. */
+  private record Jobs(int count, int splits, int threads, IntUnaryOperator job) {}
 
   private final ClusterConnection connection;
   private final Target target;
@@ -88,15 +85,17 @@ public final class Loader {
     List<Schema> relations =
         Schema.of(RelationSchema.distinct(sources.stream().map(RowSource::schema)), simulation);
     String load = begin(relations, upload.isWorthRepeating(relations.size()));
-    IntConsumer send =
-        split ->
-            upload.send(load, split, (request, turn) -> store(new Task(connection, request), turn));
+    IntUnaryOperator send =
+        split -> {
+          upload.send(load, split, (request, turn) -> store(new Task(connection, request), turn));
+          return 1;
+        };
     return finish(
         load,
         () ->
             storeAll(
                 load,
-                List.of(new Jobs(upload.splits(), ParallelJobs.threads(), send)),
+                List.of(new Jobs(upload.splits(), upload.splits(), ParallelJobs.threads(), send)),
                 status -> upload.sendAgain(load, status.lostBlockNumbers(), connection::call)));
   }
 
@@ -219,27 +218,14 @@ public final class Loader {
   }
 
   private Jobs jobsOf(String load, Share share) {
-    int atOnce = ParallelJobs.remoteTasks(share.workers(), share.tasks().size());
-    TaskPace pace = new TaskPace(share.tasks().size(), System::nanoTime);
-    // A task goes where the last one has just ended, so that no node waits for a slower one.
-    Queue<Integer> freeTurns =
-        new ConcurrentLinkedQueue<>(IntStream.range(0, atOnce).boxed().toList());
+    RemoteTasks tasks = new RemoteTasks(share.nodes(), load, share.tasks(), share.workers());
     return new Jobs(
+        tasks.batches(),
         share.tasks().size(),
-        atOnce,
-        job -> {
-          int turn = freeTurns.remove();
-          try {
-            ApiRequest request = ApiRequest.post(load + "/tasks", share.tasks().get(job));
-            Task task = new Task(share.nodes(), request.asCostly());
-            count(
-                task,
-                pace.time(overdue ->
-                    task.nodes().call(task.request(), LoadApi.Receipt.class, turn, overdue)));
-          } finally {
-            freeTurns.add(turn);
-          }
-        });
+        tasks.atOnce(),
+        batch ->
+            tasks.run(
+                batch, (request, receipt) -> count(new Task(share.nodes(), request), receipt)));
   }
 
   /** Returns the load's path. */
@@ -286,7 +272,7 @@ public final class Loader {
   }
 
   private void storeAll(String load, List<Jobs> groups, Consumer<LoadApi.Clustering> replaceLost) {
-    int total = groups.stream().mapToInt(Jobs::count).sum();
+    int total = groups.stream().mapToInt(Jobs::splits).sum();
     AtomicInteger done = new AtomicInteger();
     AtomicBoolean failed = new AtomicBoolean();
     StoredFraction stored = new StoredFraction(connection, load);
@@ -301,8 +287,8 @@ public final class Loader {
                 jobs.threads(),
                 number -> {
                   if (!failed.get()) {
-                    runJob(load, jobs.job(), number);
-                    double fraction = (double) done.incrementAndGet() / total;
+                    int splits = runJob(load, jobs.job(), number);
+                    double fraction = (double) done.addAndGet(splits) / total;
                     stored.update(fraction);
                     progress.update(rows.get(), fraction);
                   }
@@ -324,9 +310,9 @@ public final class Loader {
    * The first job that the cluster fails aborts the load at once. Otherwise those that wait for
    * their turn at a node would each take as long again to fail.
    */
-  private void runJob(String load, IntConsumer job, int number) {
+  private int runJob(String load, IntUnaryOperator job, int number) {
     try {
-      job.accept(number);
+      return job.applyAsInt(number);
     } catch (ClusterError error) {
       if (error.kind() == ErrorResponse.Kind.FAILED && abortedFor.compareAndSet(null, error)) {
         abandon(load, error);

@@ -15,21 +15,12 @@ public final class ParallelJobs {
   private static final int MOST_THREADS = 32;
 
   private static final int MOST_REMOTE_TASKS = 2048;
-  private static final int MANY_TASKS_EACH = 48;
 
   private ParallelJobs() {}
 
   /** How many tasks to keep under way on so many remote workers: one computes while one waits. */
   static int remoteTasks(int workers) {
     return Math.clamp(2L * workers, 1, MOST_REMOTE_TASKS);
-  }
-
-  /**
-   * The same for so many tasks that each wait for the leader. Only many are queued deeper, since a
-   * task cannot leave a slow node.
-   */
-  static int remoteTasks(int workers, int tasks) {
-    return remoteTasks(tasks >= (long) MANY_TASKS_EACH * workers ? 2 * workers : workers);
   }
 
   /** Enough threads to keep the cores busy while some wait for the network, if the heap allows. */

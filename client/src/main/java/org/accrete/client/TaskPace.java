@@ -19,27 +19,27 @@ final class TaskPace {
     unstarted = tasks;
   }
 
-  /** Runs a task, which is told how to ask whether it is overdue. */
-  <T> T time(Function<BooleanSupplier, T> task) {
-    long beganNanos = begin();
-    T result = task.apply(() -> isOverdue(beganNanos));
-    end(beganNanos);
+  /** Runs so many tasks in one request, which is told how to ask whether it is overdue. */
+  <T> T time(int tasks, Function<BooleanSupplier, T> request) {
+    long beganNanos = begin(tasks);
+    T result = request.apply(() -> isOverdue(tasks, beganNanos));
+    end(tasks, beganNanos);
     return result;
   }
 
-  private synchronized long begin() {
-    unstarted--;
+  private synchronized long begin(int tasks) {
+    unstarted -= tasks;
     return clock.getAsLong();
   }
 
-  private synchronized void end(long beganNanos) {
-    finished++;
+  private synchronized void end(int tasks, long beganNanos) {
+    finished += tasks;
     finishedNanos += clock.getAsLong() - beganNanos;
   }
 
-  private synchronized boolean isOverdue(long beganNanos) {
+  private synchronized boolean isOverdue(int tasks, long beganNanos) {
     return unstarted <= 0
         && finished > 0
-        && clock.getAsLong() - beganNanos > 2 * finishedNanos / finished;
+        && clock.getAsLong() - beganNanos > 2 * finishedNanos / finished * tasks;
   }
 }

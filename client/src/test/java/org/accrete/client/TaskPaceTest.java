@@ -18,11 +18,13 @@ class TaskPaceTest {
   }
 
   private List<Boolean> overdueAfter(TaskPace pace, long first, long more) {
-    return pace.time(overdue -> {
-      clock.addAndGet(first);
-      boolean early = overdue.getAsBoolean();
-      clock.addAndGet(more);
-      return List.of(early, overdue.getAsBoolean());
-    });
+    return pace.time(
+        1,
+        overdue -> {
+          clock.addAndGet(first);
+          boolean early = overdue.getAsBoolean();
+          clock.addAndGet(more);
+          return List.of(early, overdue.getAsBoolean());
+        });
   }
 }

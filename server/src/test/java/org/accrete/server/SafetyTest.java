@@ -10,6 +10,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
@@ -85,6 +86,24 @@ class SafetyTest {
     assertEquals(403, nodes.send(0, bob, "DELETE", query, NOTHING).status());
     AccessToken.Request another = new AccessToken.Request("eve", null);
     assertEquals(403, nodes.send(0, bob, "POST", "/api/v1/tokens", another).status());
+  }
+
+  @Test
+  void aBatchOfTasksCountsEachOnceAndAnOverlongOneIsRefused() throws Exception {
+    LoadApi.Source source =
+        InProcessCluster.succeed(cut("allowed", "open.facts"), LoadApi.Source.class);
+    LoadApi.Begin begin = new LoadApi.Begin("batch", "batch", false, source.relations());
+    String load = "/api/v1/loads/" + nodes.post(0, "/api/v1/loads", begin, LoadApi.class).id();
+    LoadApi.Task task = source.tasks().getFirst();
+    var overlong = new LoadApi.TaskBatch(Collections.nCopies(65, task));
+    assertEquals(
+        400, nodes.send(0, nodes.operator(), "POST", load + "/task-batches", overlong).status());
+    var twice = new LoadApi.TaskBatch(List.of(task, task));
+    List<LoadApi.Receipt> receipts =
+        nodes.post(0, load + "/task-batches", twice, LoadApi.BatchReceipt.class).receipts();
+    assertEquals(List.of(2L, 2L), receipts.stream().map(LoadApi.Receipt::rows).toList());
+    DatasetInfo loaded = nodes.post(0, load + "/commit", new LoadApi.Commit(1), DatasetInfo.class);
+    assertEquals(2, loaded.relations().getFirst().rows());
   }
 
   @Test

@@ -252,4 +252,10 @@ public record LoadApi(String id) {
 
   /** {@code POST /api/v1/loads/ID/tasks}: the node that is asked does the work. */
   public record Task(String task) {}
+
+  /** {@code POST /api/v1/loads/ID/task-batches}: the node runs the tasks one after another. */
+  public record TaskBatch(List<Task> tasks) {}
+
+  /** The receipt of each task of a {@link TaskBatch}, in their order. */
+  public record BatchReceipt(List<Receipt> receipts) {}
 }

@@ -13,9 +13,10 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.message.StoredBlock;
 
 /**
- * Tells the leader of this node's stored blocks, with one request at a time for each load. The
- * blocks that are stored meanwhile go in the next, so a leader that is behind gets fewer requests.
- * The clients' unanswered requests bound those blocks. Safe for any thread.
+ * Tells the leader of this node's stored blocks, once somebody waits for one, and with one request
+ * at a time for each load. The blocks that are stored meanwhile go in the next, so a leader that is
+ * behind gets fewer requests. The clients' unanswered requests bound those blocks. Safe for any
+ * thread.
  */
 final class BlockRecorder {
   private static final long MOST_BATCH_BYTES = 512 << 10;
@@ -26,25 +27,33 @@ final class BlockRecorder {
 
   private final LeaderClient leaderClient;
 
-  /** Has a queue for each sender whose request is on its way. */
   private final Map<Sender, Queue<Waiting>> queues = new HashMap<>();
+
+  /** For each sender whose request is on its way, whether another is to follow it. */
+  private final Map<Sender, Boolean> sending = new HashMap<>();
 
   BlockRecorder(LeaderClient leaderClient) {
     this.leaderClient = leaderClient;
   }
 
-  CompletableFuture<LeaderReply.BlockVerdict> record(Caller caller, long load, StoredBlock block) {
-    Sender sender = new Sender(caller, load);
+  /** The verdict comes only after a {@link #flush}. */
+  synchronized CompletableFuture<LeaderReply.BlockVerdict> add(
+      Caller caller, long load, StoredBlock block) {
     Waiting waiting = new Waiting(block, new CompletableFuture<>());
+    queues.computeIfAbsent(new Sender(caller, load), _ -> new ArrayDeque<>()).add(waiting);
+    return waiting.verdict;
+  }
+
+  void flush(Caller caller, long load) {
+    Sender sender = new Sender(caller, load);
     boolean isFirst;
     synchronized (this) {
-      isFirst = !queues.containsKey(sender);
-      queues.computeIfAbsent(sender, _ -> new ArrayDeque<>()).add(waiting);
+      isFirst = !sending.containsKey(sender);
+      sending.put(sender, isFirst || queues.containsKey(sender));
     }
     if (isFirst) {
       sendNext(sender);
     }
-    return waiting.verdict;
   }
 
   private void sendNext(Sender sender) {
@@ -70,13 +79,18 @@ final class BlockRecorder {
   }
 
   private synchronized List<Waiting> takeBatch(Sender sender) {
-    Queue<Waiting> queue = queues.getOrDefault(sender, new ArrayDeque<>());
+    Queue<Waiting> queue = queues.get(sender);
+    if (queue == null || !sending.getOrDefault(sender, false)) {
+      sending.remove(sender);
+      return List.of();
+    }
     List<Waiting> batch = new ArrayList<>();
     for (long bytes = 0; bytes < MOST_BATCH_BYTES && !queue.isEmpty(); ) {
       batch.add(queue.remove());
       bytes += batch.getLast().block.block().heapBytes();
     }
-    if (batch.isEmpty()) {
+    sending.put(sender, !queue.isEmpty());
+    if (queue.isEmpty()) {
       queues.remove(sender);
     }
     return batch;

@@ -94,7 +94,7 @@ public final class BlockUploader {
                 ? store(request, placement, rows)
                     .whenComplete((block, _) ->
                         leaves.compute(stream, (_, leave) -> block == null ? null : leave))
-                    .thenApply(block -> new WrittenBlock(record(stream, block)))
+                    .thenApply(block -> written(stream, block))
                 : CompletableFuture.completedFuture(WrittenBlock.known()));
   }
 
@@ -114,9 +114,19 @@ public final class BlockUploader {
         });
   }
 
+  private WrittenBlock written(Stream stream, StoredBlock block) {
+    CompletableFuture<Void> recorded = record(stream, block);
+    return new WrittenBlock(() -> {
+      if (!recorded.isDone()) {
+        recorder.flush(stream.caller(), stream.load());
+      }
+      return recorded;
+    });
+  }
+
   private CompletableFuture<Void> record(Stream stream, StoredBlock block) {
     return recorder
-        .record(stream.caller(), stream.load(), block)
+        .add(stream.caller(), stream.load(), block)
         .whenComplete((verdict, _) ->
             leaves.computeIfPresent(
                 stream,

@@ -9,9 +9,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.DatasetInfo;
@@ -36,6 +38,7 @@ final class LoadRoutes {
   private static final int SOURCE_HEAP_BYTES = 36 << 20;
 
   private static final int MOST_UNRECORDED_BLOCKS = 8;
+  private static final int MOST_TASKS_IN_A_BATCH = 64;
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -67,8 +70,9 @@ final class LoadRoutes {
     routeTable.add(
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
-        request -> store(request, written -> put(request, written)));
+        request -> recording(written -> inTurn(request, () -> put(request, written))));
     routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
+    routeTable.add("POST", "/api/v1/loads/{load}/task-batches", this::runTasks);
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
@@ -149,13 +153,22 @@ final class LoadRoutes {
                         SnapshotList.parse(drop.snapshots())))));
   }
 
-  /** Waits for the leader to record the blocks only once the next request can have the place. */
-  private LoadApi.Receipt store(
-      RouteRequest request, Function<List<WrittenBlock>, LoadApi.Receipt> write) {
+  /** The leader hears of a request's blocks together, while the next request has the place. */
+  private static <T> T recording(Function<List<WrittenBlock>, T> write) {
     List<WrittenBlock> written = new ArrayList<>();
-    LoadApi.Receipt receipt = limit.runInBackground(request.caller(), () -> write.apply(written));
-    written.forEach(block -> await(block.recorded()));
+    List<CompletableFuture<Void>> records;
+    T receipt;
+    try {
+      receipt = write.apply(written);
+    } finally {
+      records = written.stream().map(WrittenBlock::recorded).toList();
+    }
+    records.forEach(Futures::await);
     return receipt;
+  }
+
+  private LoadApi.Receipt inTurn(RouteRequest request, Supplier<LoadApi.Receipt> write) {
+    return limit.runInBackground(request.caller(), write);
   }
 
   private LoadApi.Receipt put(RouteRequest request, List<WrittenBlock> written) {
@@ -170,6 +183,21 @@ final class LoadRoutes {
 
   private LoadApi.Receipt runTask(RouteRequest request) {
     LoadApi.Task task = request.json(LoadApi.Task.class);
+    return recording(written -> run(request, task, written));
+  }
+
+  private LoadApi.BatchReceipt runTasks(RouteRequest request) {
+    List<LoadApi.Task> tasks = request.json(LoadApi.TaskBatch.class).tasks();
+    if (tasks.size() > MOST_TASKS_IN_A_BATCH) {
+      throw Refusal.badRequest(
+          "a batch may hold %d tasks, and this one has %d; send more batches"
+              .formatted(MOST_TASKS_IN_A_BATCH, tasks.size()));
+    }
+    return recording(written ->
+        new LoadApi.BatchReceipt(tasks.stream().map(task -> run(request, task, written)).toList()));
+  }
+
+  private LoadApi.Receipt run(RouteRequest request, LoadApi.Task task, List<WrittenBlock> written) {
     if (RecipeBackups.isOwn(task)) {
       return recipes.restore(request, task, compiler);
     }
@@ -177,7 +205,7 @@ final class LoadRoutes {
     request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));
     LoadTaskReader.Split split = tasks.reader().open(task);
     request.room().await(measuring.run(request.caller(), split::heapBytes) + generatorBytes);
-    return store(request, written -> read(request, split, written));
+    return inTurn(request, () -> read(request, split, written));
   }
 
   private LoadApi.Receipt read(
