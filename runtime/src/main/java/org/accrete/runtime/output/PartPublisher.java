@@ -12,7 +12,6 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.storage.TemporaryRuns;
-import org.accrete.core.table.Checksums;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
@@ -162,18 +161,16 @@ public final class PartPublisher implements AutoCloseable {
     }
   }
 
-  /** Makes a part durable again, unless this node's copy cannot be read yet. */
+  /**
+   * Makes a part durable again, unless this node's copy cannot be opened yet. Holders that still
+   * have the part only say so, and the file is read only for a new one.
+   */
   Optional<CompletableFuture<WrittenTable>> republish(WrittenTable written) {
     if (written.parts().isEmpty()) {
       return Optional.of(NOTHING);
     }
-    DurablePart before = written.parts().getFirst();
-    Optional<MemorySegment> bytes = parts.open(before.part());
-    if (bytes.isPresent() && Checksums.of(bytes.get()) != before.part().checksum()) {
-      parts.suspect(before.part());
-      return Optional.empty();
-    }
-    return bytes.map(file -> republish(new StoredRun(before.part(), file), written.statistics()));
+    Part part = written.parts().getFirst().part();
+    return parts.open(part).map(file -> republish(new StoredRun(part, file), written.statistics()));
   }
 
   CompletableFuture<WrittenTable> republish(StoredRun copy, Statistics statistics) {
