@@ -164,6 +164,11 @@ public final class Storage implements PartStorage {
   }
 
   @Override
+  public void stillMaking(Set<Long> tables) {
+    agent.stillMaking(tables);
+  }
+
+  @Override
   public PartDraft newDraft() {
     return new DraftFile(io, files, memory, this::upload);
   }

@@ -170,11 +170,19 @@ final class StorageAgent implements Agent {
       return;
     }
     repair.recheck(view.update(next), io.nanos());
+    if (previous.version() != Manifest.UNKNOWN.version()) {
+      view.ownedOfTablesMarkedSince(previous).forEach(part -> uploads.spread(part, view));
+    }
     if (!next.placement().equals(previous.placement())) {
       gc.placementChanged();
     }
     fetcher.manifestChanged(
         !next.hosts().equals(previous.hosts()) || !next.sick().equals(previous.sick()));
+  }
+
+  /** Safe for any thread. */
+  void stillMaking(Set<Long> tables) {
+    uploads.stillMaking(tables);
   }
 
   void demand(Part part) {

@@ -35,10 +35,14 @@ final class SealRehearsal {
   /** What making a chunk costs its owner. */
   long sealNanos;
 
+  /** Whether each node says when it has made its last part, as in a pass. */
+  boolean isPass;
+
   private final int chunksPerPart;
   private final Map<Part, Set<Integer>> synced = new HashMap<>();
   private final Set<Part> whole = new HashSet<>();
   private final List<Double> wholeAtSeconds = new ArrayList<>();
+  private final Map<Integer, Integer> madeByNode = new HashMap<>();
   private int durable;
 
   SealRehearsal(Path folder, long seed, int nodes, int chunksPerPart) throws IOException {
@@ -77,6 +81,9 @@ final class SealRehearsal {
       cluster.irreplaceable.add(table);
       cluster.announce();
     }
+    if (isPass) {
+      cluster.members.forEach(member -> member.storage.stillMaking(Set.of(table)));
+    }
     parts.forEach(part -> seal(part, sealNanos == 0 ? 0 : chunksPerPart));
     cluster.runUntil(() -> durable == parts.size());
     cluster.irreplaceable.add(table);
@@ -111,6 +118,9 @@ final class SealRehearsal {
         0,
         () -> {
           var _ = cluster.publish(ownerOf(part), part).thenRun(() -> durable++);
+          if (madeByNode.merge(ownerOf(part), 1, Integer::sum) == PARTS_PER_NODE) {
+            cluster.node(ownerOf(part)).storage.stillMaking(Set.of());
+          }
         });
   }
 
@@ -134,7 +144,7 @@ final class SealRehearsal {
   /**
    * Takes a folder, a seed, the nodes, each node's megabytes, what sealing costs beside sending,
    * whether the table is marked first, and the speeds: one for every 16th node, or a file with a
-   * percentage for each second and node.
+   * percentage for each second and node. With an eighth argument, it is a pass.
    */
   public static void main(String[] arguments) throws IOException {
     int seed = Integer.parseInt(arguments[1]);
@@ -145,6 +155,7 @@ final class SealRehearsal {
             Integer.parseInt(arguments[2]),
             4 * Integer.parseInt(arguments[3]) / PARTS_PER_NODE);
     rehearsal.sealNanos = (long) (Double.parseDouble(arguments[4]) * Processors.CHUNK_NANOS);
+    rehearsal.isPass = arguments.length > 7;
     Map<NodeId, Integer> numbers = new HashMap<>();
     rehearsal.cluster.members.forEach(member -> numbers.put(member.id, numbers.size()));
     if (Files.exists(Path.of(arguments[6]))) {

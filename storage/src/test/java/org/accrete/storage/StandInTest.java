@@ -73,6 +73,65 @@ class StandInTest {
   }
 
   @Test
+  void aBackupThatCatchesUpWhileMorePartsAreMadeNeedsNoStandIn() {
+    cluster.node(0).storage.stillMaking(Set.of(part.table()));
+    slow.add(id(1));
+    CompletableFuture<DurablePart> published = cluster.publish(0, part);
+    cluster.runFor(20);
+    assertEquals(List.of(0, 2), cluster.holders(part));
+    slow.clear();
+    assertEquals(List.of(id(0), id(1)), cluster.await(published).holders());
+    assertEquals(2 * CHUNKS, processors.chunks);
+  }
+
+  @Test
+  void aSlowBackupIsReplacedOnceNoMorePartsAreMade() {
+    cluster.node(0).storage.stillMaking(Set.of(part.table()));
+    slow.add(id(1));
+    CompletableFuture<DurablePart> published = cluster.publish(0, part);
+    cluster.runFor(10);
+    cluster.node(0).storage.stillMaking(Set.of());
+    cluster.runFor(3);
+    assertEquals(List.of(id(0), id(standIn())), published.resultNow().holders());
+  }
+
+  @Test
+  void aSlowBackupIsReplacedAfterHalfAMinuteHoweverManyPartsFollow() {
+    cluster.node(0).storage.stillMaking(Set.of(part.table()));
+    slow.add(id(1));
+    CompletableFuture<DurablePart> published = cluster.publish(0, part);
+    cluster.runFor(33);
+    assertEquals(List.of(id(0), id(standIn())), published.resultNow().holders());
+  }
+
+  @Test
+  void aTableThatIsMarkedAfterItsCommitDoesNotWaitForASlowColdReplica() {
+    cluster.irreplaceable.clear();
+    cluster.announce();
+    slow.add(id(2));
+    publishAndCommit();
+    cluster.irreplaceable.add(part.table());
+    cluster.announce();
+    cluster.runFor(10);
+    assertEquals(List.of(0, 1, standIn()), cluster.holders(part));
+    assertEquals(List.of(part), report(standIn()).held());
+    assertEquals(Map.of(part.table(), List.of(part)), report(2).lacked());
+  }
+
+  @Test
+  void aTrickleEndsAfterTwoMinutesHoweverBusyTheNodeIs() {
+    part = cluster.invent(10 * CHUNKS * CHUNK_BYTES);
+    slow.add(id(1));
+    cluster.node(1).storage.identifyStages(Map.of(1L, 1L));
+    publishAndCommit();
+    slow.clear();
+    cluster.runFor(100);
+    assertFalse(cluster.holders(part).contains(1));
+    cluster.runFor(30);
+    assertTrue(cluster.holders(part).contains(1));
+  }
+
+  @Test
   void twoSlowReplicasHaveAStandInEach() {
     slow.addAll(List.of(id(1), id(2)));
     publishAndCommit();

@@ -3,6 +3,7 @@ package org.accrete.core.storage;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -27,6 +28,12 @@ public interface PartStorage {
    * they are not touched.
    */
   CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);
+
+  /**
+   * Names the tables of which this node is still making parts. Nobody waits yet for the copies of
+   * their earlier parts, so a replica that lags is given longer.
+   */
+  default void stillMaking(Set<Long> tables) {}
 
   /** Begins a part that is too large to hold in memory. It does not touch the disk yet. */
   PartDraft newDraft();

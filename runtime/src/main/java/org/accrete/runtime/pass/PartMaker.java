@@ -105,6 +105,11 @@ final class PartMaker {
     return status;
   }
 
+  /** Whether it has yet to publish its part, and is not waiting for others. */
+  boolean isAtWork() {
+    return !released && status.step() != Step.STARVED;
+  }
+
   Optional<PassStatus.Made> made() {
     return Optional.ofNullable(made);
   }

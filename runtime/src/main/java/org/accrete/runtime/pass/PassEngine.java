@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.DealtTask;
@@ -87,6 +88,13 @@ public final class PassEngine {
   /** Must be called several times a second while passes run. */
   public synchronized void tick() {
     makers.forEach((task, maker) -> maker.tick(Objects.requireNonNull(passes.get(task.table()))));
+    context
+        .storage()
+        .stillMaking(
+            makers.values().stream()
+                .filter(PartMaker::isAtWork)
+                .map(maker -> maker.status().task().table())
+                .collect(Collectors.toSet()));
   }
 
   /** An attempt that has ended is told of until it is {@linkplain #cancel cancelled}. */

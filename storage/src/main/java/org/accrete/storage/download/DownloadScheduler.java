@@ -21,7 +21,10 @@ import org.accrete.storage.message.StorageIo;
  * <p>Each source has an equal share of a window, so that a slow one cannot hold it all.
  *
  * <p>A node that has been excused from a part was slow a moment ago, and whatever runs next waits
- * for it. So while it has any other work, it fetches such parts at a trickle.
+ * for it. So while it has any other work, it fetches such parts at a trickle, for two minutes at
+ * most.
+ *
+ * <p>An owner has no stand-in, so while it is offered a part, its other offers get small windows.
  */
 public final class DownloadScheduler {
   private static final int WINDOW_CHUNKS = 64;
@@ -30,7 +33,12 @@ public final class DownloadScheduler {
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
+  private static final int BESIDE_OWNED_CHUNKS = 4;
+
   private static final int EXCUSED_WINDOW_CHUNKS = 16;
+
+  /** By then a machine's speed has little to do with what it was. */
+  private static final long LONGEST_TRICKLE_NANOS = 120 * SECOND;
 
   /** A ninth of what a machine at a quarter of its speed can receive. */
   private static final long NANOS_PER_EXCUSED_CHUNK =
@@ -43,6 +51,7 @@ public final class DownloadScheduler {
 
   private long repairPaidNanos;
   private long excusedPaidNanos;
+  private long trickleSinceNanos;
   private int window;
 
   public DownloadScheduler(StorageIo io, ManifestView view) {
@@ -50,6 +59,7 @@ public final class DownloadScheduler {
     this.view = view;
     this.repairPaidNanos = io.nanos();
     this.excusedPaidNanos = io.nanos();
+    this.trickleSinceNanos = io.nanos();
   }
 
   Download start(Part part, Priority priority, DownloadSink sink) {
@@ -109,6 +119,8 @@ public final class DownloadScheduler {
             REPAIR_WINDOW_CHUNKS,
             all.stream().filter(each -> each.priority() == Priority.REPAIR).toList());
     boolean readerWaits = false;
+    boolean ownerWaits = all.stream().anyMatch(each -> isOwnedOffer(each) && each.hasSource());
+
     for (Download download : all) {
       int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;
       if (download.priority() == Priority.REPAIR) {
@@ -120,6 +132,9 @@ public final class DownloadScheduler {
         repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
         repairs += asked;
         window += asked;
+      } else if (ownerWaits && download.priority() == Priority.OFFERED && !isOwnedOffer(download)) {
+        window +=
+            urgentShares.advance(download, Math.min(free, BESIDE_OWNED_CHUNKS - download.window()));
       } else {
         window += urgentShares.advance(download, free);
         readerWaits |= download.priority() == Priority.DEMANDED && download.window() > 0;
@@ -129,9 +144,17 @@ public final class DownloadScheduler {
     byPart.values().removeIf(List::isEmpty);
   }
 
+  private boolean isOwnedOffer(Download download) {
+    return download.priority() == Priority.OFFERED && view.owns(view.partitionOf(download.part()));
+  }
+
   private void advanceExcused(List<Download> excused, boolean isBusy) {
-    long price = isBusy ? NANOS_PER_EXCUSED_CHUNK : NANOS_PER_REPAIR_CHUNK;
     long now = io.nanos();
+    if (excused.stream().noneMatch(each -> view.isCommitted(each.part()))) {
+      trickleSinceNanos = now;
+    }
+    boolean trickles = isBusy && now - trickleSinceNanos < LONGEST_TRICKLE_NANOS;
+    long price = trickles ? NANOS_PER_EXCUSED_CHUNK : NANOS_PER_REPAIR_CHUNK;
     excusedPaidNanos = now - Math.min(now - excusedPaidNanos, EXCUSED_WINDOW_CHUNKS * price);
     int free = EXCUSED_WINDOW_CHUNKS - excused.stream().mapToInt(Download::window).sum();
     for (Download download : excused) {

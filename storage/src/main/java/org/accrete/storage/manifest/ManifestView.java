@@ -83,6 +83,18 @@ public final class ManifestView {
     return manifest.irreplaceable().contains(table);
   }
 
+  /** The committed parts that this node owns, of the tables that have become irreplaceable. */
+  public List<Part> ownedOfTablesMarkedSince(Manifest previous) {
+    return manifest.irreplaceable().stream()
+        .filter(table -> !previous.irreplaceable().contains(table))
+        .sorted()
+        .flatMap(table ->
+            placed.stream()
+                .filter(this::owns)
+                .flatMap(partition -> committed(table, partition).stream()))
+        .toList();
+  }
+
   public int partitionOf(Part part) {
     return part.partitionAmong(manifest.placement().size());
   }

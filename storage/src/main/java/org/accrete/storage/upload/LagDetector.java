@@ -28,6 +28,9 @@ final class LagDetector {
   private static final int MOST_COMPARED = 16;
   private static final long MEMORY_NANOS = 10 * SECOND;
 
+  /** If none is as recent as that, this node may have lost half of its speed since the others. */
+  private static final long LONG_MEMORY_NANOS = 60 * SECOND;
+
   private final Deque<Transfer> recent = new ArrayDeque<>();
 
   Transfer begin(NodeId node, int chunks, long nowNanos) {
@@ -62,8 +65,23 @@ final class LagDetector {
     double[] others = rates.values().stream().mapToDouble(each -> each).sorted().toArray();
     double typicalSeconds =
         transfer.chunks
-            / (others.length == 0 ? ASSUMED_CHUNKS_PER_SECOND : others[others.length / 2]);
+            / (others.length == 0
+                ? assumedRate(transfer.node, nowNanos)
+                : others[others.length / 2]);
     return transfer.seconds() > LEAST_SHARE * typicalSeconds
         && transfer.chunksLeft() / rate > LEAST_GAIN * typicalSeconds + PATIENCE_SECONDS;
+  }
+
+  /** The maker of a pass's parts publishes only a few in a minute. */
+  private double assumedRate(NodeId besides, long nowNanos) {
+    double[] earlier =
+        recent.stream()
+            .filter(each -> !each.node.equals(besides) && each.isFinished())
+            .filter(each -> nowNanos - each.awaitedAtNanos() < LONG_MEMORY_NANOS)
+            .mapToDouble(Transfer::chunksPerSecond)
+            .sorted()
+            .toArray();
+    return Math.max(
+        ASSUMED_CHUNKS_PER_SECOND, earlier.length == 0 ? 0 : earlier[earlier.length / 2] / 2);
   }
 }

@@ -35,6 +35,9 @@ import org.accrete.storage.message.StorageMessage.Role;
  *
  * <p>A replica that lags gets a stand-in, and is excused: it fetches the part when it has time to
  * spare. The owner never does, because the next reader would then wait for it.
+ *
+ * <p>A stand-in costs a further transfer, and most replicas that lag catch up. So while the
+ * publisher makes further parts of the table, only one that lags for long is replaced.
  */
 public final class PartUpload {
   /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
@@ -49,12 +52,18 @@ public final class PartUpload {
   /** A larger part leaves its publisher once, and the first to store it passes it on. */
   private static final int MOST_CHUNKS_SENT_TO_ALL = 32;
 
+  /** For so long a replica may lag while the publisher has other parts to make. */
+  private static final long PATIENCE_NANOS = 30 * SECOND;
+
   private final StorageIo io;
   private final ManifestView view;
   private final Part part;
   private final int chunks;
   private final MemorySegment bytes;
-  private final UploadRequest request;
+  private final Optional<List<NodeId>> targets;
+  private final List<Part> mergedFrom;
+  private final boolean isDraft;
+  private final long beganNanos;
   private final CompletableFuture<DurablePart> outcome;
   private final Map<NodeId, Recipient> recipients = new LinkedHashMap<>();
   private List<NodeId> placed = List.of();
@@ -70,14 +79,59 @@ public final class PartUpload {
       ManifestView view,
       UploadRequest request,
       CompletableFuture<DurablePart> outcome) {
+    this(
+        io,
+        view,
+        request.part(),
+        request.bytes(),
+        request.file(),
+        request.targets(),
+        request.mergedFrom(),
+        outcome);
+  }
+
+  private PartUpload(
+      StorageIo io,
+      ManifestView view,
+      Part part,
+      MemorySegment bytes,
+      Optional<String> file,
+      Optional<List<NodeId>> targets,
+      List<Part> mergedFrom,
+      CompletableFuture<DurablePart> outcome) {
     this.io = io;
     this.view = view;
-    this.request = request;
-    part = request.part();
+    this.part = part;
     chunks = io.chunking().count(part);
-    bytes = request.bytes();
-    file = request.file();
+    this.bytes = bytes;
+    this.file = file;
+    isDraft = file.isPresent();
+    this.targets = targets;
+    this.mergedFrom = mergedFrom;
     this.outcome = outcome;
+    beganNanos = io.nanos();
+  }
+
+  /** One that has ended from the start, for a part that this node has stored. */
+  static PartUpload ofStored(StorageIo io, ManifestView view, Part part) {
+    PartUpload upload =
+        new PartUpload(
+            io,
+            view,
+            part,
+            MemorySegment.NULL,
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            new CompletableFuture<>());
+    upload.ending = true;
+    upload.hasEnded = true;
+    upload.storedAt(io.self());
+    return upload;
+  }
+
+  static boolean isLarge(int chunks) {
+    return chunks > MOST_CHUNKS_SENT_TO_ALL;
   }
 
   /** Whether the publisher has its outcome, and has taken back its bytes. */
@@ -111,10 +165,12 @@ public final class PartUpload {
     Recipient recipient = recipient(node);
     recipient.took(report.chunks());
     recipient.noteMaking(report.manner() == Manner.MAKING);
-    recipient.lags |=
-        report.manner() == Manner.DOWNLOADING_SLOWLY
-            && chunks > MOST_CHUNKS_SENT_TO_ALL
-            && report.chunks() < chunks / 2;
+    if (report.manner() == Manner.DOWNLOADING_SLOWLY
+        && isLarge(chunks)
+        && report.chunks() < chunks / 2) {
+      recipient.saysSlow = true;
+      recipient.lags = true;
+    }
   }
 
   public void refusedAt(NodeId node, String reason) {
@@ -154,7 +210,11 @@ public final class PartUpload {
   }
 
   /** Reminds the nodes that have not answered, and says whether the upload is over. */
-  boolean advance(Consumer<PartUpload> keepHere, LagDetector firstCopies, LagDetector laterCopies) {
+  boolean advance(
+      Consumer<PartUpload> keepHere,
+      LagDetector firstCopies,
+      LagDetector laterCopies,
+      boolean morePartsFollow) {
     followManifest();
     List<Recipient> required = targets().stream().map(this::recipient).toList();
     if (!hasEnded && !settle(required)) {
@@ -168,19 +228,21 @@ public final class PartUpload {
     if (ending && !hasEnded) {
       return false;
     }
-    replicas.stream().skip(1).forEach(replica -> replaceIfLagging(replica, replicas));
+    boolean isPatient = morePartsFollow && io.nanos() - beganNanos < PATIENCE_NANOS;
+    replicas.stream()
+        .skip(1)
+        .filter(replica -> !isPatient || replica.saysSlow)
+        .forEach(replica -> replaceIfLagging(replica, replicas));
     List<Recipient> awaited = replicas.stream().map(Recipient::current).toList();
     recipients.values().stream()
         .filter(each -> each.wasOffered() && !awaited.contains(each))
         .forEach(this::excuse);
     boolean isFirstCopy = sources().stream().allMatch(io.self()::equals);
-    boolean sendsOnce = isFirstCopy && chunks > MOST_CHUNKS_SENT_TO_ALL;
+    boolean sendsOnce = isFirstCopy && isLarge(chunks);
     boolean isSending = false;
     for (Recipient next : awaited.stream().filter(each -> !each.hasStored).toList()) {
       Role role = roleOf(next, required, replicas);
-      if (next.node.equals(io.self())
-          && (role == Role.REQUIRED || request.file().isPresent())
-          && !hasEnded) {
+      if (next.node.equals(io.self()) && (role == Role.REQUIRED || isDraft) && !hasEnded) {
         if (next.refusal.isEmpty() || !next.wasJustAsked(io.nanos())) {
           keepHere.accept(this);
         }
@@ -191,7 +253,7 @@ public final class PartUpload {
         }
       } else if (!(sendsOnce && isSending) || next.wasOffered()) {
         offer(next, role);
-        next.await(isFirstCopy ? firstCopies : laterCopies, chunks, io.nanos());
+        next.await(isFirstCopy ? firstCopies : laterCopies, chunks, isPatient, io.nanos());
         isSending |= next.fetchesInTime();
       }
     }
@@ -230,7 +292,7 @@ public final class PartUpload {
   }
 
   private void replaceIfLagging(Recipient replica, List<Recipient> replicas) {
-    if (request.targets().isPresent()
+    if (targets.isPresent()
         || !replica.lags
         || replica.refusal.isPresent()
         || replica.current().isDependable()
@@ -262,8 +324,8 @@ public final class PartUpload {
   }
 
   private List<NodeId> targets() {
-    if (request.targets().isPresent()) {
-      return request.targets().get().stream().filter(this::isReachable).toList();
+    if (targets.isPresent()) {
+      return targets.get().stream().filter(this::isReachable).toList();
     }
     List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
     return view.isStaged(part) ? replicas.stream().limit(1).toList() : replicas;
@@ -271,7 +333,7 @@ public final class PartUpload {
 
   /** One that has no room is left to repair. */
   private Stream<Recipient> cold() {
-    return request.targets().isPresent() || view.isStaged(part)
+    return targets.isPresent() || view.isStaged(part)
         ? Stream.empty()
         : view.coldReplicas(part).stream()
             .map(this::recipient)
@@ -279,11 +341,11 @@ public final class PartUpload {
   }
 
   private boolean isReachable(NodeId node) {
-    return view.isUp(node) || (request.targets().isPresent() && node.equals(io.self()));
+    return view.isUp(node) || (targets.isPresent() && node.equals(io.self()));
   }
 
   private boolean areEnough(List<NodeId> replicas) {
-    return request.targets().isPresent()
+    return targets.isPresent()
         || (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
   }
 
@@ -319,12 +381,11 @@ public final class PartUpload {
     boolean inline =
         isFirst
             && isRequired
-            && request.mergedFrom().isEmpty()
+            && mergedFrom.isEmpty()
             && part.bytes() <= io.chunking().chunkBytes() / INLINE_DIVISOR;
     StorageFrame frame =
         StorageFrame.of(
-            new StorageMessage.Offer(
-                part, role, sources, isRequired ? request.mergedFrom() : List.of()),
+            new StorageMessage.Offer(part, role, sources, isRequired ? mergedFrom : List.of()),
             inline ? (int) part.bytes() : 0);
     if (inline) {
       frame.payload().copyFrom(bytes);

@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartFetcher;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
 
@@ -40,6 +42,8 @@ public final class PartUploads {
   /** Bounded by the publishers' memory, which holds the bytes of each. */
   private final Queue<PartUpload> waiting = new ArrayDeque<>();
 
+  private volatile Set<Long> stillMade = Set.of();
+
   public PartUploads(StorageIo io, PartFiles files, LocalParts local, PartFetcher fetcher) {
     this.io = io;
     this.files = files;
@@ -49,6 +53,24 @@ public final class PartUploads {
 
   public void add(PartUpload upload) {
     waiting.add(upload);
+  }
+
+  /**
+   * Offers a large part that is already durable to its cold replicas. Repair would bring them their
+   * copies too, but would wait for the slowest.
+   */
+  public void spread(Part part, ManifestView view) {
+    if (PartUpload.isLarge(io.chunking().count(part))
+        && local.isStored(part, view.protection(part))
+        && !view.coldReplicas(part).isEmpty()
+        && of(part).isEmpty()) {
+      waiting.add(PartUpload.ofStored(io, view, part));
+    }
+  }
+
+  /** Safe for any thread. */
+  public void stillMaking(Set<Long> tables) {
+    stillMade = tables;
   }
 
   public List<PartUpload> of(Part part) {
@@ -73,7 +95,12 @@ public final class PartUploads {
 
   /** Says whether the upload is over. */
   private boolean advance(PartUpload upload) {
-    boolean over = upload.advance(this::storeLocally, firstCopies, laterCopies);
+    boolean over =
+        upload.advance(
+            this::storeLocally,
+            firstCopies,
+            laterCopies,
+            stillMade.contains(upload.part().table()));
     if (upload.hasEnded()) {
       upload
           .takeFile()

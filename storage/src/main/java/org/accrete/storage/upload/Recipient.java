@@ -23,6 +23,9 @@ final class Recipient {
   boolean hasStored;
   boolean lags;
 
+  /** Whether it has said that several publishers found it slow. */
+  boolean saysSlow;
+
   Optional<Refusal> refusal = Optional.empty();
 
   private @Nullable LagDetector detector;
@@ -68,8 +71,11 @@ final class Recipient {
     offeredNanos = nowNanos;
   }
 
-  /** Counts the time since the last call against the node, and judges whether it lags. */
-  void await(LagDetector among, int chunks, long nowNanos) {
+  /**
+   * Counts the time since the last call against the node, and judges whether it lags. That verdict
+   * stands, unless the node {@code mayCatchUp} and has no stand-in.
+   */
+  void await(LagDetector among, int chunks, boolean mayCatchUp, long nowNanos) {
     if (isMaking) {
       return;
     }
@@ -78,7 +84,9 @@ final class Recipient {
       transfer = among.begin(node, chunks, nowNanos);
     }
     transfer.await(nowNanos);
-    lags = lags || detector.lags(transfer, nowNanos);
+    lags =
+        (lags && (saysSlow || !mayCatchUp || !standIns.isEmpty()))
+            || detector.lags(transfer, nowNanos);
   }
 
   /** Making a part takes another time than fetching one, so it is not judged. */
