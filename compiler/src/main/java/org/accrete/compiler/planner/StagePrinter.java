@@ -142,6 +142,9 @@ final class StagePrinter {
       case Step.Compute(int register, var value) -> names.get(register) + " = " + describe(value);
       case Step.PartitionNumber(int register) -> names.get(register) + " = this partition";
       case Step.Filter(Expression test) -> "keep if " + describe(test);
+      case Step.DropBeaten(int component, int seed, _) ->
+          "drop if this node has met a better %s for the %s"
+              .formatted(names.get(seed), names.get(component));
       case Step.Range(int register, int from, int to, int stride) ->
           "%s = range(%s)"
               .formatted(

@@ -37,7 +37,7 @@ public sealed interface Source {
    *
    * @param key the table's key columns, which are also the store's leading columns, in order
    */
-  record Centres(long table, List<Integer> key, int store, int partitions, List<Binding> bindings)
+  record Centres(long table, List<Integer> key, int store, FloodSize size, List<Binding> bindings)
       implements Source {
     @Override
     public Source underlying() {

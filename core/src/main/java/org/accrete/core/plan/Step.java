@@ -51,6 +51,13 @@ public sealed interface Step {
   record Filter(Expression test) implements Step {}
 
   /**
+   * May drop a row if another that comes this way has the same component and a better seed. The
+   * pipeline's source has a {@link Relabelling}, which numbers the components. The seeds are no
+   * symbols.
+   */
+  record DropBeaten(int component, int seed, Store.Merge merge) implements Step {}
+
+  /**
    * One row for each of {@code from}, {@code from + step}, ... short of {@code to}, all registers
    * of one numeric type. A {@code step} of {@link #TOWARDS} counts up or down by one. A step whose
    * value is zero yields {@code from} alone, unless that equals {@code to}.

@@ -86,7 +86,13 @@ public final class StageAssignment {
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
     memory = before == null ? pool.ofAnalyst(order.analyst()).child() : before.memory;
     broadcast =
-        before == null ? new BroadcastTables(order, memory, recentComponents) : before.broadcast;
+        before == null
+            ? new BroadcastTables(
+                order,
+                memory,
+                recentComponents,
+                (double) places.getOrDefault(self, 0) / Math.max(1, places.size()))
+            : before.broadcast;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
     withStaleBackups = before == null ? ConcurrentHashMap.newKeySet() : before.withStaleBackups;
 

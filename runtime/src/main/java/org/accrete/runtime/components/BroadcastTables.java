@@ -1,6 +1,5 @@
 package org.accrete.runtime.components;
 
-import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Relabelling;
 import org.accrete.core.query.Cancellation;
@@ -33,13 +31,18 @@ public final class BroadcastTables {
   private final Map<Optional<Long>, CompletableFuture<CellComponents>> components = new HashMap<>();
   private final Map<Optional<Long>, CompletableFuture<ComponentLabels>> labels = new HashMap<>();
 
-  /** The parts that wait for the rest of their table. Storage soon deletes its spare copies. */
-  private final Map<Part, MemorySegment> fetched = new HashMap<>();
+  private final Map<Optional<Long>, BestSeeds> bestSeeds = new HashMap<>();
+  private final Map<Optional<Long>, BroadcastFetch> fetches = new HashMap<>();
+  private final double firstFetched;
 
   private int holders = 1;
 
-  /** The caller is its first holder. */
-  public BroadcastTables(StageOrder order, Memory memory, RecentComponents recent) {
+  /**
+   * The caller is its first holder. This node begins to fetch each table at that fraction of it.
+   */
+  public BroadcastTables(
+      StageOrder order, Memory memory, RecentComponents recent, double firstFetched) {
+    this.firstFetched = firstFetched;
     this.order = order;
     this.recent = recent;
     this.memory = memory;
@@ -77,7 +80,7 @@ public final class BroadcastTables {
       Executor compute,
       Function<List<TableFile>, T> reader) {
     if (!all.containsKey(table)) {
-      openAll(table.map(order.inputs()::get).orElse(List.of()), parts)
+      openAll(table, parts)
           .ifPresent(files ->
               all.put(
                   table,
@@ -93,17 +96,14 @@ public final class BroadcastTables {
     return result != null && result.state() == Future.State.SUCCESS;
   }
 
-  /** Asks for every part, even after one is found missing, so that all are fetched at once. */
-  private Optional<List<TableFile>> openAll(List<Part> wanted, PartStorage parts) {
-    wanted.forEach(part -> fetched.computeIfAbsent(part, _ -> parts.open(part).orElse(null)));
-    if (!fetched.keySet().containsAll(wanted)) {
-      return Optional.empty();
-    }
-    SymbolDictionary none = new SymbolDictionary();
-    return Optional.of(
-        wanted.stream()
-            .map(part -> TableFile.open(part, Objects.requireNonNull(fetched.remove(part)), none))
-            .toList());
+  private Optional<List<TableFile>> openAll(Optional<Long> table, PartStorage parts) {
+    List<Part> wanted = table.map(order.inputs()::get).orElse(List.of());
+    Optional<List<TableFile>> files =
+        fetches
+            .computeIfAbsent(table, _ -> new BroadcastFetch(wanted, firstFetched))
+            .advance(parts::open);
+    files.ifPresent(_ -> fetches.remove(table));
+    return files;
   }
 
   private synchronized void requireHolder() {
@@ -139,8 +139,15 @@ public final class BroadcastTables {
         .map(_ -> Objects.requireNonNull(labels.get(relabelling.labels())).resultNow());
   }
 
+  /** Only for a holder. */
+  public synchronized BestSeeds bestSeeds(Relabelling relabelling) {
+    return bestSeeds.computeIfAbsent(
+        relabelling.contacts(), _ -> new BestSeeds(memory, components(relabelling).count()));
+  }
+
   public synchronized void release() {
     if (--holders == 0) {
+      bestSeeds.values().forEach(BestSeeds::close);
       boolean isLastUse = labels.keySet().stream().anyMatch(Optional::isPresent);
       components.forEach((contacts, each) -> {
         var _ =

@@ -21,18 +21,19 @@ final class CellComponents implements AutoCloseable {
    * At first a cell has the slot of a lesser cell of its component, or 0 if it is the least. In the
    * end it has its component plus one, or 0 if it has no contact.
    */
-  private final SparseInts cells;
-
   private final NativeArray parents;
+
+  private final SparseSlots cells;
   private int components;
 
   CellComponents(Memory memory, List<TableFile> contacts) {
-    cells = new SparseInts(memory, contacts, 2);
-    parents = cells.ints;
+    cells = new SparseSlots(memory, contacts, 2);
+    parents = new NativeArray(memory);
     int[] lefts = new int[RowList.BLOCK_ROWS];
     int[] rights = new int[RowList.BLOCK_ROWS];
     int[] spare = new int[RowList.BLOCK_ROWS];
     try {
+      parents.reserveInts(cells.slots());
       for (TableFile file : contacts) {
         file.cursor(HashRange.ALL)
             .drainTo((ends, count) -> {
@@ -116,9 +117,20 @@ final class CellComponents implements AutoCloseable {
     }
   }
 
+  /** How many components have contacts. */
+  int count() {
+    return components;
+  }
+
+  /** At least the cells that have contacts. */
+  int slots() {
+    return cells.slots();
+  }
+
   /** Replaces cells by their components. Overwrites {@code found}. */
   void replace(long[] values, int count, int[] found) {
-    cells.gather(values, count, found);
+    cells.findSlots(values, count, found);
+    parents.gatherInts(found, count, found);
     for (int i = 0; i < count; i++) {
       long component = found[i] - 1L;
       values[i] = component & (Relabelling.alone(values[i]) | ~(component >> 63));
@@ -128,5 +140,6 @@ final class CellComponents implements AutoCloseable {
   @Override
   public void close() {
     cells.close();
+    parents.close();
   }
 }

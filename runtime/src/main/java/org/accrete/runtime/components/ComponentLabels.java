@@ -8,43 +8,71 @@ import org.accrete.core.table.HashRange;
 import org.accrete.core.table.TableFile;
 
 /**
- * The labels of all components that have one, in one node's memory. Any number of threads may read
- * it.
+ * The labels of all components that have one, in one node's memory and in the order of their
+ * numbers. A bitmap with ranks finds them, which mostly stays in the processor's cache. Any number
+ * of threads may read it.
  */
 final class ComponentLabels implements Labels, AutoCloseable {
-  /** Where each component's label is, counted from 1. */
-  private final SparseInts components;
+  private static final int WORD_BITS = 5;
+
+  private final SparseSlots components;
+
+  /** For each 32 slots, a bit for each that has a label, and then the labels before them. */
+  private final NativeArray words;
 
   private final NativeArray labels;
-  private int size;
 
   ComponentLabels(Memory memory, List<TableFile> files) {
-    components = new SparseInts(memory, files, 1);
+    components = new SparseSlots(memory, files, 1);
+    words = new NativeArray(memory);
     labels = new NativeArray(memory);
-    int[] slots = new int[RowList.BLOCK_ROWS];
+    int[] places = new int[RowList.BLOCK_ROWS];
     try {
-      labels.reserve(files.stream().mapToInt(TableFile::rows).reduce(0, Math::addExact));
-      files.forEach(
-          file -> file.cursor(HashRange.ALL).drainTo((rows, count) -> add(rows, count, slots)));
+      words.reserve(components.slots() >> WORD_BITS);
+      forEachBlock(files, (rows, count) -> mark(rows[0], count, places));
+      labels.reserve(rank());
+      forEachBlock(
+          files,
+          (rows, count) -> {
+            find(rows[0], count, places);
+            labels.scatter(places, count, rows[1]);
+          });
     } catch (RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private void add(long[][] rows, int count, int[] slots) {
-    labels.write(size, rows[1], 0, count);
-    components.findSlots(rows[0], count, slots);
+  private static void forEachBlock(List<TableFile> files, RowList.Sink sink) {
+    files.forEach(file -> file.cursor(HashRange.ALL).drainTo(sink));
+  }
+
+  private void mark(long[] numbers, int count, int[] slots) {
+    components.findSlots(numbers, count, slots);
     for (int i = 0; i < count; i++) {
-      components.ints.setInt(slots[i], ++size);
+      int bits = 2 * (slots[i] >> WORD_BITS);
+      words.setInt(bits, words.getInt(bits) | 1 << slots[i]);
     }
+  }
+
+  /** Says how many labels there are. */
+  private int rank() {
+    int before = 0;
+    for (int word = 0; word < components.slots() >> WORD_BITS; word++) {
+      words.setInt(2 * word + 1, before);
+      before += Integer.bitCount(words.getInt(2 * word));
+    }
+    return before;
   }
 
   @Override
   public void find(long[] numbers, int count, int[] places) {
-    components.gather(numbers, count, places);
+    components.findSlots(numbers, count, places);
     for (int i = 0; i < count; i++) {
-      places[i]--;
+      long word = words.get(places[i] >> WORD_BITS);
+      int upToSlot = (int) word << ~places[i];
+      places[i] =
+          ((int) (word >>> Integer.SIZE) + Integer.bitCount(upToSlot) - 1) | ~upToSlot >> 31;
     }
   }
 
@@ -56,6 +84,7 @@ final class ComponentLabels implements Labels, AutoCloseable {
   @Override
   public void close() {
     components.close();
+    words.close();
     labels.close();
   }
 }

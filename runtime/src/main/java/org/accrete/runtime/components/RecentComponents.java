@@ -8,13 +8,21 @@ import java.util.function.LongSupplier;
 import org.accrete.core.env.Agent;
 
 /**
- * Keeps the components of a graph of cells for a few seconds, from the stage that finds their best
- * seeds to the one that labels their vertices. Safe for any thread.
+ * Keeps the components of a graph of cells for a while, from the stage that finds their best seeds
+ * to the one that labels their vertices. Safe for any thread.
  */
 public final class RecentComponents implements Agent {
   private static final long KEPT_NANOS = 2_000_000_000L;
 
-  private record Kept(CellComponents components, long sinceNanos) {}
+  /** About what they would cost to fetch and find again. */
+  private static final long KEPT_NANOS_PER_CELL = 200;
+
+  private record Kept(CellComponents components, long sinceNanos) {
+    boolean hasExpired(long nowNanos) {
+      return nowNanos - sinceNanos
+          >= Math.max(KEPT_NANOS, KEPT_NANOS_PER_CELL * components.slots());
+    }
+  }
 
   private final LongSupplier clock;
   private final Map<Long, Kept> byContacts = new HashMap<>();
@@ -36,9 +44,7 @@ public final class RecentComponents implements Agent {
   public synchronized int step() {
     long nowNanos = clock.getAsLong();
     List<Kept> expired =
-        byContacts.values().stream()
-            .filter(kept -> nowNanos - kept.sinceNanos() >= KEPT_NANOS)
-            .toList();
+        byContacts.values().stream().filter(kept -> kept.hasExpired(nowNanos)).toList();
     byContacts.values().removeAll(expired);
     expired.forEach(kept -> kept.components().close());
     return expired.size();

@@ -271,6 +271,7 @@ public final class OperatorChain {
           here(input, input.register(partitionNumber.register()));
       case Step.Filter filter ->
           calculation(input, filter.test(), new long[input.capacity], true, liveAfter);
+      case Step.DropBeaten drop -> new SeedFilter(input, drop, fragment.pipeline(), liveAfter);
       case Step.Exchange _ -> send(fragment.exit(), input, input.select(liveAfter));
       case Step.Emit emit -> send(emit.store(), input, input.select(emit.registers()));
       case Step.Accumulate(int store, var registers) -> send(store, input, input.select(registers));

@@ -51,6 +51,7 @@ final class RegisterLiveness {
           with(probes.stream().flatMap(probe -> probe.key().stream()).toList(), choice);
       case Step.Compute compute -> compute.value().registers();
       case Step.Filter filter -> filter.test().registers();
+      case Step.DropBeaten drop -> List.of(drop.component(), drop.seed());
       case Step.Range range when range.step() == Step.Range.TOWARDS ->
           List.of(range.from(), range.to());
       case Step.Range range -> List.of(range.from(), range.to(), range.step());
@@ -76,7 +77,12 @@ final class RegisterLiveness {
       case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
       case Step.Range range -> List.of(range.register());
       case Step.Aggregate aggregate -> List.of(aggregate.register());
-      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _, Step.Accumulate _ ->
+      case Step.AntiSeek _,
+          Step.Filter _,
+          Step.DropBeaten _,
+          Step.Exchange _,
+          Step.Emit _,
+          Step.Accumulate _ ->
           List.of();
     };
   }

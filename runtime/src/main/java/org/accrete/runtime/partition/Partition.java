@@ -19,10 +19,12 @@ import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.KeyedProbe;
+import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.components.BestSeeds;
 import org.accrete.runtime.components.BroadcastTables;
 import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.components.ContactScan;
@@ -152,7 +154,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
                 new PendingCentres(
                     (FirstValueStore) stores.get(centres.store()),
                     number,
-                    centres.partitions(),
+                    centres.size(),
                     () -> attempt);
             default -> new SequentialPending(factSource(firingSource, fragmentedPlan, symbols));
           });
@@ -198,6 +200,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   public CellScan scan(Source.Cells source) {
     return new CellScan(source, this::parts, broadcast.orElseThrow());
+  }
+
+  @Override
+  public BestSeeds bestSeeds(Relabelling relabelling) {
+    return broadcast.orElseThrow().bestSeeds(relabelling);
   }
 
   @Override

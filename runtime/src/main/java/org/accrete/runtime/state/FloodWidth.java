@@ -1,5 +1,7 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.plan.FloodSize;
+
 /**
  * How many offers and pending facts a flood aims to have in one partition. A wider flood takes
  * fewer hops, but leaves more cells.
@@ -10,20 +12,20 @@ package org.accrete.runtime.state;
  * end with twice as many cells as they began with.
  */
 final class FloodWidth {
-  /** Any more, and a pass would find few offers for a page, and send small messages. */
-  private static final int KEYS_PER_FIRST_CENTRE = 100;
-
-  /** If cells die young whatever the width, as they do at leaves, waiting only costs hops. */
-  private static final int CENTRES_PER_PENDING_FACT = 12;
+  /**
+   * If cells die young whatever the width, as they do at leaves, waiting only costs hops. So the
+   * width is at least what this many keys for each centre so far would begin with.
+   */
+  private static final int KEYS_PER_CENTRE = 8;
 
   private FloodWidth() {}
 
   /**
    * For an index of so many keys, when so many have no cell yet and so many have become centres.
    */
-  static int of(int keys, int keysLeft, int centres) {
-    double narrowed = Math.sqrt((double) keys * keysLeft) / KEYS_PER_FIRST_CENTRE;
-    int widened = centres / CENTRES_PER_PENDING_FACT;
+  static int of(FloodSize size, int keys, int keysLeft, int centres) {
+    double narrowed = Math.sqrt((double) keys * keysLeft) / size.keysPerFirstCentre();
+    long widened = (long) centres * KEYS_PER_CENTRE / size.keysPerFirstCentre();
     return (int) Math.ceil(Math.max(Math.max(narrowed, widened), Math.sqrt(keys)));
   }
 }

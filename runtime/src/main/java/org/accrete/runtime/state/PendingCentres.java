@@ -3,7 +3,7 @@ package org.accrete.runtime.state;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntSupplier;
-import org.accrete.core.plan.Relabelling;
+import org.accrete.core.plan.FloodSize;
 import org.accrete.core.plan.Source;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ public final class PendingCentres implements PendingFacts {
   private final FirstValueStore cells;
   private final IntSupplier attempt;
   private final int partition;
-  private final int partitions;
+  private final FloodSize size;
   private final int keys;
 
   private int cursor;
@@ -67,14 +67,14 @@ public final class PendingCentres implements PendingFacts {
   private double nextShare = FIRST_ADMISSION;
 
   /** The {@code attempt} is the number of the last rewind. */
-  public PendingCentres(FirstValueStore cells, int partition, int partitions, IntSupplier attempt) {
+  public PendingCentres(FirstValueStore cells, int partition, FloodSize size, IntSupplier attempt) {
     this.attempt = attempt;
     index = cells.index.orElse(null);
     this.cells = cells;
-    this.partition = Objects.checkIndex(partition, partitions);
-    this.partitions = partitions;
+    this.partition = Objects.checkIndex(partition, size.partitions());
+    this.size = size;
     keys = cells.index.map(IndexKeys::count).orElse(0);
-    cells.setWantedBacklog(FloodWidth.of(keys, keys, 0));
+    cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
   }
 
   /**
@@ -82,7 +82,7 @@ public final class PendingCentres implements PendingFacts {
    * partition is then short of its share, which is negative if it has more.
    */
   public long admit(boolean isShortOfWork) {
-    int wanted = FloodWidth.of(keys, keys - Math.max(cursor, cells.keysWithCells()), made);
+    int wanted = FloodWidth.of(size, keys, keys - Math.max(cursor, cells.keysWithCells()), made);
     cells.setWantedBacklog(wanted);
     long shortfall = wanted - cells.pending().count() - (isDue() ? admitted : 0);
     if (!isShortOfWork) {
@@ -121,8 +121,7 @@ public final class PendingCentres implements PendingFacts {
     taken = Math.min(limit, chosen.length);
     gatherKeys(index, chosen, taken, columns);
     for (int i = 0; i < taken; i++) {
-      columns[columns.length - 1][i] =
-          Relabelling.FIRST_CELL + (nextCell + i) * partitions + partition;
+      columns[columns.length - 1][i] = size.cell(partition, keys, nextCell + i);
     }
     return taken;
   }

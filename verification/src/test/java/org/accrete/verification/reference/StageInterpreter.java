@@ -239,6 +239,7 @@ final class StageInterpreter {
       case Step.Compute(int register, var value) ->
           List.of(with(row, register, evaluate(value, row)));
       case Step.PartitionNumber(int register) -> List.of(with(row, register, Value.of(partition)));
+      case Step.DropBeaten _ -> List.of(row);
       case Step.Filter(var test) -> evaluate(test, row).equals(ZERO) ? List.of() : List.of(row);
       case Step.Range(int register, int from, int to, int stride) -> {
         Optional<Value> by = Optional.of(stride).filter(at -> at >= 0).map(row::get);

@@ -3,13 +3,11 @@ package org.accrete.compiler.planner.components;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 
 /**
@@ -18,35 +16,15 @@ import org.accrete.core.plan.Route;
  * and another writes the answer.
  */
 record BroadcastCells(Flood flood) {
-  /**
-   * Grouping a vertex by its cell costs as much as broadcasting a row does for so many partitions.
-   */
-  private static final int PARTITIONS_PER_GROUPED_VERTEX = 12;
-
-  /** The same for a contact that is flooded in its turn. */
-  private static final int PARTITIONS_PER_FLOODED_CONTACT = 40;
-
-  /** Its component, and a label if it is one by itself. */
-  private static final int BYTES_PER_CELL = 2 * Integer.BYTES + Long.BYTES;
-
-  private static final int MEMORY_DIVISOR = 3;
-
-  /** Cells are found by ints, and their count is only an estimate. */
-  private static final double MOST_BYTES = 4e9;
-
   /** Whether it fits in each node's memory, and costs less than {@link GroupedCells}. */
   boolean pays() {
-    PlanningContext context = flood.worklist().context();
     long contacts = flood.contacts().rows();
-    double nodeBytes =
-        (double) context.thresholds().partitionBytes() * context.partitions() / context.nodes();
-    return flood.problem().labels().types().getLast() != Type.SYMBOL
-        && BYTES_PER_CELL * cellCount() <= Math.min(MOST_BYTES, nodeBytes / MEMORY_DIVISOR)
-        && filtering().broadcastRows(contacts) * context.partitions()
-            <= context.thresholds().requiredRatio(PARTITIONS_PER_GROUPED_VERTEX)
-                    * (double) flood.cells().rows()
-                + context.thresholds().requiredRatio(PARTITIONS_PER_FLOODED_CONTACT)
-                    * (double) contacts;
+    return new BroadcastCosts(flood.worklist().context(), flood.problem().labelType())
+        .pays(
+            (double) flood.cells().rows(),
+            flood.cellCount(),
+            (double) contacts,
+            filtering().broadcastRows(contacts));
   }
 
   /** Defines the labels. */
@@ -114,11 +92,7 @@ record BroadcastCells(Flood flood) {
   }
 
   private ContactFiltering filtering() {
-    return new ContactFiltering(flood.worklist(), flood.problem(), Math.max(1, cellCount()));
-  }
-
-  private double cellCount() {
-    return flood.cells().distinct(List.of(cellColumn()));
+    return new ContactFiltering(flood.worklist(), flood.problem(), Math.max(1, flood.cellCount()));
   }
 
   private int cellColumn() {

@@ -106,7 +106,7 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
         keep);
   }
 
-  /** Holds pairs of cells in the partition where they are found. */
+  /** Holds pairs of cells in the partition where they are found. With no key they take a quarter less. */
   static Store store(String name) {
     return new Store(
         StageBuilder.displayName(name),
@@ -114,7 +114,7 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
         Store.Merge.COLLECT,
         new Route.Anywhere(),
         List.of(),
-        Optional.of(new Seal(name, List.of(0), new Seal.Temporary(), Optional.empty())));
+        Optional.of(new Seal(name, List.of(), new Seal.Temporary(), Optional.empty())));
   }
 
   private static long read(StageBuilder stage, RelationStats relation) {

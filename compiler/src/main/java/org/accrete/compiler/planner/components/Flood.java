@@ -14,6 +14,7 @@ import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.FloodSize;
 import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
@@ -75,7 +76,7 @@ record Flood(
             .findFirst()
             .orElse(along.getFirst());
     Tables tables = tablesOfOneFlood(worklist, problem, index);
-    int partitions = worklist.context().partitions();
+    FloodSize size = new BroadcastCosts(worklist.context(), problem.labelType()).sizeFor(index.keys());
     worklist.defineLater(tables.contacts(), () -> {});
     worklist.defineLater(
         tables.cells(),
@@ -83,7 +84,7 @@ record Flood(
           if (needIndex(worklist, index)) {
             worklist.defineByPlan(
                 tables.cells(),
-                stage -> new FloodStages(problem).flood(stage, index, tables, partitions));
+                stage -> new FloodStages(problem).flood(stage, index, tables, size));
           }
         });
     if (!worklist.needAll(tables.both())) {
@@ -125,6 +126,11 @@ record Flood(
 
   RelationStats cells() {
     return worklist.known(tables.cells()).orElseThrow();
+  }
+
+  /** An estimate. */
+  double cellCount() {
+    return cells().distinct(List.of(problem.labels().types().size() - 1));
   }
 
   /** By which the vertices lie. */

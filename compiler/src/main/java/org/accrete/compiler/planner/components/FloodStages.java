@@ -12,6 +12,7 @@ import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.FloodSize;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Route;
@@ -42,7 +43,7 @@ record FloodStages(ComponentsProblem problem) {
   }
 
   /** Grows cells along the index. */
-  void flood(StageBuilder stage, Index index, Flood.Tables tables, int partitions) {
+  void flood(StageBuilder stage, Index index, Flood.Tables tables, FloodSize size) {
     Table links = index.table();
     stage.read(links, index.stats().name());
     List<Step> steps = new ArrayList<>();
@@ -70,7 +71,7 @@ record FloodStages(ComponentsProblem problem) {
     List<Binding> fact = into(keyed(VERTEX, CELL));
     pipe(
         stage,
-        new Source.Centres(links.id(), links.key(), cells, partitions, fact),
+        new Source.Centres(links.id(), links.key(), cells, size, fact),
         List.of(new Step.Emit(cells, keyed(VERTEX, CELL))));
     List<Binding> neighbour = index.translate(List.of(new Binding(lastColumn(), NEIGHBOUR)));
     steps.add(new Step.Probe(links.id(), keyed(VERTEX), neighbour));
@@ -112,7 +113,7 @@ record FloodStages(ComponentsProblem problem) {
                 List.of(CELL, LABEL),
                 problem.labels().merge(),
                 new Route.Hashed(List.of(0))),
-            (double) flood.cells().rows() / LINKS_PER_CONTACT);
+            flood.cellCount());
     List<Step> steps = new ArrayList<>();
     boolean hasLabels = seeds.filter(index -> index.columns().contains(lastColumn())).isPresent();
     seeds.ifPresent(index -> {
@@ -120,7 +121,9 @@ record FloodStages(ComponentsProblem problem) {
       List<Binding> label = hasLabels ? List.of(new Binding(lastColumn(), LABEL)) : List.of();
       steps.add(new Step.Probe(index.table().id(), keyed(VERTEX), index.translate(label)));
     });
-    steps.add(new Step.Emit(store, List.of(CELL, hasLabels ? LABEL : VERTEX)));
+    int seed = hasLabels ? LABEL : VERTEX;
+    steps.add(new Step.DropBeaten(CELL, seed, problem.labels().merge()));
+    steps.add(new Step.Emit(store, List.of(CELL, seed)));
     pipe(stage, flood.scan(stage, toComponents, into(keyed(VERTEX, CELL))), steps);
   }
 

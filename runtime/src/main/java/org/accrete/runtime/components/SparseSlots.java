@@ -10,17 +10,12 @@ import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 
 /**
- * An int for each of some numbers that lie in a few dense stretches of a wide range, as cells do.
- * Only the pages in use have memory, and their table is small enough to stay in the processor's
- * cache.
+ * A slot for each of some numbers that lie in a few dense stretches of a wide range, as cells do.
+ * Only the pages in use have slots, and their table is small enough to stay in the processor's
+ * cache. The first page of slots stands for every unused page.
  */
-final class SparseInts implements AutoCloseable {
+final class SparseSlots implements AutoCloseable {
   private static final int PAGE_BITS = 12;
-
-  /**
-   * By slot. They begin as 0, and those of the first page stay so: it stands for every unused page.
-   */
-  final NativeArray ints;
 
   /** For each page of the range, and one more for all other numbers, its first slot. */
   private final NativeArray pages;
@@ -30,7 +25,7 @@ final class SparseInts implements AutoCloseable {
   private int slots = 1 << PAGE_BITS;
 
   /** For the numbers in the first columns of the files. */
-  SparseInts(Memory memory, List<TableFile> files, int columns) {
+  SparseSlots(Memory memory, List<TableFile> files, int columns) {
     Statistics.ColumnBounds range =
         files.stream()
             .flatMap(file ->
@@ -39,7 +34,7 @@ final class SparseInts implements AutoCloseable {
             .orElse(new Statistics.ColumnBounds(0, 0));
     least = range.least();
     lastPage = Math.toIntExact(((range.greatest() - least) >>> PAGE_BITS) + 1);
-    ints = new NativeArray(memory);
+
     pages = new NativeArray(memory);
     try {
       pages.reserveInts(lastPage + 1);
@@ -73,7 +68,6 @@ final class SparseInts implements AutoCloseable {
         slots = Math.addExact(slots, 1 << PAGE_BITS);
       }
     }
-    ints.reserveInts(slots);
   }
 
   int slots() {
@@ -91,15 +85,9 @@ final class SparseInts implements AutoCloseable {
     }
   }
 
-  /** Gives the int of any number. */
-  void gather(long[] numbers, int count, int[] out) {
-    findSlots(numbers, count, out);
-    ints.gatherInts(out, count, out);
-  }
-
   @Override
   public void close() {
-    ints.close();
+
     pages.close();
   }
 }

@@ -1,0 +1,50 @@
+package org.accrete.runtime.components;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.TableFile;
+import org.accrete.core.table.TableImage;
+import org.junit.jupiter.api.Test;
+
+final class BroadcastFetchTest {
+  private final TableImage image =
+      TableImage.unordered(
+          new RowBlock(List.of(Type.NUMBER), new long[][] {{7}}, 1, new SymbolDictionary()),
+          new NativeMemory());
+  private final List<Part> parts =
+      IntStream.range(0, 1200).mapToObj(partition -> image.part(1, partition, 0)).toList();
+  private final BroadcastFetch fetch = new BroadcastFetch(parts, 0.5);
+  private final List<Integer> asked = new ArrayList<>();
+
+  @Test
+  void aNodeAsksForAFewPartsFromItsOwnPlaceOn() {
+    assertTrue(advance(_ -> false).isEmpty());
+    assertEquals(IntStream.range(600, 600 + BroadcastFetch.MOST_ASKED).boxed().toList(), asked);
+  }
+
+  @Test
+  void aLatePartHoldsUpNoOther() {
+    assertTrue(advance(partition -> partition != 601).isEmpty());
+    assertEquals(1200, advance(_ -> true).orElseThrow().size());
+    assertEquals(List.of(601), asked);
+  }
+
+  private Optional<List<TableFile>> advance(IntPredicate isHere) {
+    asked.clear();
+    return fetch.advance(part -> {
+      asked.add(part.partition());
+      return Optional.of(image.bytes()).filter(_ -> isHere.test(part.partition()));
+    });
+  }
+}
