@@ -5,8 +5,9 @@ package org.accrete.core.plan;
  *
  * @param keysPerFirstCentre one key in so many is pending at first. Twice as many hops follow, and
  *     on paths a cell gets half as many vertices
+ * @param blockBits a partition has consecutive numbers for 2 to this many of its cells. Its contacts then pack tightly, and no memory is wasted if it has more cells than another
  */
-public record FloodSize(int partitions, int keysPerFirstCentre) {
+public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
   /** Any wider, and the cells would hardly be fewer than the vertices. */
   public static final int LEAST_KEYS_PER_FIRST_CENTRE = 100;
 
@@ -19,10 +20,15 @@ public record FloodSize(int partitions, int keysPerFirstCentre) {
   /** A short range has room for this many times the first centres. */
   private static final int CELLS_PER_FIRST_CENTRE = 5;
 
-  /** The widest flood, which takes the fewest hops. */
-  public FloodSize(int partitions) {
-    this(partitions, LEAST_KEYS_PER_FIRST_CENTRE);
-  }
+  private static final int MOST_BLOCK_BITS = 12;
+
+ /** Blocks are no longer than a partition is likely to fill. */
+ private static final int KEYS_PER_NUMBER_OF_A_BLOCK = 64;
+
+ /** For an index of about so many keys. */
+ public static FloodSize of(double keys, int partitions, int keysPerFirstCentre) {
+ int bits = Math.getExponent(keys / partitions / KEYS_PER_NUMBER_OF_A_BLOCK);
+ return new FloodSize(partitions, keysPerFirstCentre, Math.clamp(bits, 0, MOST_BLOCK_BITS)); }
 
   /**
    * The number of a partition's cell. No two partitions or serial numbers share one.
@@ -42,6 +48,9 @@ public record FloodSize(int partitions, int keysPerFirstCentre) {
         attempt < SHORT_RANGES && made < range
             ? attempt * range + made
             : SHORT_RANGES * range + serial;
-    return Relabelling.FIRST_CELL + number * partitions + partition;
-  }
+    long block = (number >> blockBits) * partitions + partition;
+ return Relabelling.FIRST_CELL + (block << blockBits) + (number & ((1 << blockBits) - 1)); }
+
+ /** The partition that has the cell's centre. */
+ public int partitionOf(long cell) { return (int) (((cell - Relabelling.FIRST_CELL) >> blockBits) % partitions); }
 }

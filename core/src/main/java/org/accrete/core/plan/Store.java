@@ -48,7 +48,7 @@ public record Store(
     LINK,
     /**
      * A key keeps the first number that it is given, and fires once. Any other number is paired
-     * with that one, the lesser first, and the pair is merged into the plan's next store, in the
+     * with that one, in either order, and the pair is merged into the plan's next store, in the
      * same partition.
      */
     FIRST,

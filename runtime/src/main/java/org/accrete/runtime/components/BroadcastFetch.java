@@ -33,8 +33,7 @@ final class BroadcastFetch {
     missing = new ArrayDeque<>(inTurn);
   }
 
-  /** Asks for the next parts, and gives all of them, in any order, once they are here. */
-  Optional<List<TableFile>> advance(Function<Part, Optional<MemorySegment>> open) {
+  /** Asks for the next parts, and says whether all have arrived. */ boolean advance(Function<Part, Optional<MemorySegment>> open) {
     int asked = 0;
     for (Iterator<Part> next = missing.iterator(); next.hasNext() && asked < MOST_ASKED; ) {
       Part part = next.next();
@@ -46,6 +45,8 @@ final class BroadcastFetch {
         asked++;
       }
     }
-    return Optional.of(files).filter(_ -> missing.isEmpty());
-  }
+    return missing.isEmpty(); }
+
+/** Those that have come since the last call, in any order. */
+List<TableFile> takeArrived() { List<TableFile> taken = List.copyOf(files); files.clear(); return taken; }
 }

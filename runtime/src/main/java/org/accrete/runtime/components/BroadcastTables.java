@@ -28,11 +28,11 @@ public final class BroadcastTables {
   private final StageOrder order;
   private final Memory memory;
   private final RecentComponents recent;
-  private final Map<Optional<Long>, CompletableFuture<CellComponents>> components = new HashMap<>();
-  private final Map<Optional<Long>, CompletableFuture<ComponentLabels>> labels = new HashMap<>();
+  private final Map<Optional<Long>, BroadcastRead<CellComponents>> components = new HashMap<>();
+  private final Map<Optional<Long>, BroadcastRead<ComponentLabels>> labels = new HashMap<>();
 
   private final Map<Optional<Long>, BestSeeds> bestSeeds = new HashMap<>();
-  private final Map<Optional<Long>, BroadcastFetch> fetches = new HashMap<>();
+  
   private final double firstFetched;
 
   private int holders = 1;
@@ -58,55 +58,22 @@ public final class BroadcastTables {
       components.computeIfAbsent(
           each.contacts(),
           contacts ->
-              contacts.flatMap(recent::take).map(CompletableFuture::completedFuture).orElse(null));
-      isReady &=
-          prepare(
-              components,
-              each.contacts(),
-              parts,
-              compute,
-              files -> new CellComponents(memory, files));
-      isReady &=
-          prepare(
-              labels, each.labels(), parts, compute, files -> new ComponentLabels(memory, files));
-    }
-    return isReady;
-  }
+              contacts.flatMap(recent::take).map(BroadcastRead::finished).orElseGet(() -> new BroadcastRead<>(new CellComponents(memory), fetchOf(contacts))));
+ labels.computeIfAbsent(each.labels(), table -> new BroadcastRead<>(new ComponentLabels(memory), fetchOf(table)));
+ isReady &= advance(components, each.contacts(), parts, compute);
+ isReady &= advance(labels, each.labels(), parts, compute);
+ }
+ return isReady;
+ }
 
-  private <T> boolean prepare(
-      Map<Optional<Long>, CompletableFuture<T>> all,
-      Optional<Long> table,
-      PartStorage parts,
-      Executor compute,
-      Function<List<TableFile>, T> reader) {
-    if (!all.containsKey(table)) {
-      openAll(table, parts)
-          .ifPresent(files ->
-              all.put(
-                  table,
-                  CompletableFuture.supplyAsync(
-                      () -> Cancellation.run(this::requireHolder, () -> reader.apply(files)),
-                      files.isEmpty() ? Runnable::run : compute)));
-    }
-    CompletableFuture<T> result = all.get(table);
-    if (result != null && result.isCompletedExceptionally()) {
-      var _ = all.remove(table);
-      var _ = result.join();
-    }
-    return result != null && result.state() == Future.State.SUCCESS;
-  }
+ private BroadcastFetch fetchOf(Optional<Long> table) { return new BroadcastFetch(table.map(order.inputs()::get).orElse(List.of()), firstFetched); }
 
-  private Optional<List<TableFile>> openAll(Optional<Long> table, PartStorage parts) {
-    List<Part> wanted = table.map(order.inputs()::get).orElse(List.of());
-    Optional<List<TableFile>> files =
-        fetches
-            .computeIfAbsent(table, _ -> new BroadcastFetch(wanted, firstFetched))
-            .advance(parts::open);
-    files.ifPresent(_ -> fetches.remove(table));
-    return files;
-  }
+ private <T extends BroadcastRead.Reader> boolean advance(Map<Optional<Long>, BroadcastRead<T>> all, Optional<Long> table, PartStorage parts, Executor compute) {
+ BroadcastRead<T> read = Objects.requireNonNull(all.get(table));
+ try { read.advance(parts, compute, this::requireHolder); } catch (RuntimeException e) { all.remove(table); read.end(BroadcastRead.Reader::close); throw e; }
+ return read.isFinished(); }
 
-  private synchronized void requireHolder() {
+ private synchronized void requireHolder() {
     if (holders == 0) {
       throw new CancellationException();
     }
@@ -123,20 +90,20 @@ public final class BroadcastTables {
     return isReady;
   }
 
-  private static boolean isRead(@Nullable CompletableFuture<?> table) {
-    return table != null && table.state() == Future.State.SUCCESS;
+  private static boolean isRead(@Nullable BroadcastRead<?> table) {
+    return table != null && table.isFinished();
   }
 
   /** Only for a holder. */
   synchronized CellComponents components(Relabelling relabelling) {
-    return Objects.requireNonNull(components.get(relabelling.contacts())).resultNow();
+    return Objects.requireNonNull(components.get(relabelling.contacts())).reader;
   }
 
   /** Only for a holder. */
   synchronized Optional<ComponentLabels> labels(Relabelling relabelling) {
     return relabelling
         .labels()
-        .map(_ -> Objects.requireNonNull(labels.get(relabelling.labels())).resultNow());
+        .map(_ -> Objects.requireNonNull(labels.get(relabelling.labels())).reader);
   }
 
   /** Only for a holder. */
@@ -149,16 +116,8 @@ public final class BroadcastTables {
     if (--holders == 0) {
       bestSeeds.values().forEach(BestSeeds::close);
       boolean isLastUse = labels.keySet().stream().anyMatch(Optional::isPresent);
-      components.forEach((contacts, each) -> {
-        var _ =
-            each.thenAccept(
-                isLastUse || contacts.isEmpty()
-                    ? CellComponents::close
-                    : found -> recent.keep(contacts.get(), found));
-      });
-      for (CompletableFuture<ComponentLabels> each : labels.values()) {
-        var _ = each.thenAccept(ComponentLabels::close);
-      }
+      components.forEach((contacts, each) -> each.end(isLastUse || contacts.isEmpty() ? CellComponents::close : found -> recent.keep(contacts.get(), found)));
+ labels.values().forEach(each -> each.end(ComponentLabels::close));
     }
   }
 }

@@ -1,4 +1,6 @@
 package org.accrete.runtime.components;
+import org.accrete.core.table.Statistics;
+import java.util.ArrayList;
 
 import java.util.List;
 import org.accrete.core.memory.Memory;
@@ -8,42 +10,34 @@ import org.accrete.core.table.HashRange;
 import org.accrete.core.table.TableFile;
 
 /**
- * The labels of all components that have one, in one node's memory and in the order of their
- * numbers. A bitmap with ranks finds them, which mostly stays in the processor's cache. Any number
+ * The labels of all components that have one, in one node's memory . A bitmap with ranks finds them, which mostly stays in the processor's cache. Any number
  * of threads may read it.
  */
-final class ComponentLabels implements Labels, AutoCloseable {
+final class ComponentLabels implements Labels, BroadcastRead.Reader {
   private static final int WORD_BITS = 5;
 
-  private final SparseSlots components;
+  private final Memory memory; private final List<TableFile> files = new ArrayList<>(); private SparseSlots components;
 
   /** For each 32 slots, a bit for each that has a label, and then the labels before them. */
   private final NativeArray words;
 
   private final NativeArray labels;
 
-  ComponentLabels(Memory memory, List<TableFile> files) {
-    components = new SparseSlots(memory, files, 1);
-    words = new NativeArray(memory);
-    labels = new NativeArray(memory);
-    int[] places = new int[RowList.BLOCK_ROWS];
-    try {
-      words.reserve(components.slots() >> WORD_BITS);
-      forEachBlock(files, (rows, count) -> mark(rows[0], count, places));
-      labels.reserve(rank());
-      forEachBlock(
-          files,
-          (rows, count) -> {
-            find(rows[0], count, places);
-            labels.scatter(places, count, rows[1]);
-          });
-    } catch (RuntimeException e) {
-      close();
-      throw e;
-    }
-  }
+  ComponentLabels(Memory memory) { this.memory = memory; components = new SparseSlots(memory, 0); words = new NativeArray(memory); labels = new NativeArray(memory); }
 
-  private static void forEachBlock(List<TableFile> files, RowList.Sink sink) {
+ @Override public void add(List<TableFile> more) { files.addAll(more); }
+
+ @Override public void finish() {
+ components = new SparseSlots(memory, SparseSlots.bounds(files, 1).mapToLong(Statistics.ColumnBounds::least).min().orElse(0));
+ components.add(files, 1);
+ words.reserve(components.slots() >> WORD_BITS);
+ int[] places = new int[RowList.BLOCK_ROWS];
+ forEachBlock((rows, count) -> mark(rows[0], count, places));
+ labels.reserve(rank());
+ forEachBlock((rows, count) -> { find(rows[0], count, places); labels.scatter(places, count, rows[1]); });
+ files.clear(); }
+
+ private void forEachBlock( RowList.Sink sink) {
     files.forEach(file -> file.cursor(HashRange.ALL).drainTo(sink));
   }
 

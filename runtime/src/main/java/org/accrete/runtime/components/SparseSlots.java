@@ -1,4 +1,5 @@
 package org.accrete.runtime.components;
+import java.util.stream.Stream;
 
 import java.util.List;
 import java.util.Objects;
@@ -15,36 +16,27 @@ import org.accrete.core.table.TableFile;
  * cache. The first page of slots stands for every unused page.
  */
 final class SparseSlots implements AutoCloseable {
-  private static final int PAGE_BITS = 12;
+  private static final int PAGE_BITS = 12; static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
   /** For each page of the range, and one more for all other numbers, its first slot. */
   private final NativeArray pages;
 
   private final long least;
-  private final int lastPage;
-  private int slots = 1 << PAGE_BITS;
+  private int lastPage;
+  private int slots = PAGE_SLOTS;
 
-  /** For the numbers in the first columns of the files. */
-  SparseSlots(Memory memory, List<TableFile> files, int columns) {
-    Statistics.ColumnBounds range =
-        files.stream()
-            .flatMap(file ->
-                IntStream.range(0, columns).mapToObj(column -> file.bounds(column, 0, file.rows())))
-            .reduce(Statistics.ColumnBounds::union)
-            .orElse(new Statistics.ColumnBounds(0, 0));
-    least = range.least();
-    lastPage = Math.toIntExact(((range.greatest() - least) >>> PAGE_BITS) + 1);
+  /** For numbers from the {@code least} on. */
+ SparseSlots(Memory memory, long least) { this.least = least; pages = new NativeArray(memory); }
 
-    pages = new NativeArray(memory);
-    try {
-      pages.reserveInts(lastPage + 1);
-      files.forEach(file -> markPages(file, columns));
-      placePages();
-    } catch (RuntimeException e) {
-      close();
-      throw e;
-    }
-  }
+ /** Gives slots to the numbers in the first columns of the files. It must be called before any is found. */
+ void add(List<TableFile> files, int columns) {
+ long greatest = bounds(files, columns).mapToLong(Statistics.ColumnBounds::greatest).max().orElse(least);
+ lastPage = Math.max(lastPage, Math.toIntExact(((greatest - least) >>> PAGE_BITS) + 1));
+ pages.reserveInts(lastPage + 1);
+ files.forEach(file -> markPages(file, columns)); }
+
+ static Stream<Statistics.ColumnBounds> bounds(List<TableFile> files, int columns) {
+ return files.stream().flatMap(file -> IntStream.range(0, columns).mapToObj(column -> file.bounds(column, 0, file.rows()))); }
 
   private void markPages(TableFile file, int columns) {
     file.cursor(HashRange.ALL)
@@ -57,37 +49,28 @@ final class SparseSlots implements AutoCloseable {
 
   private void markPages(long[] numbers, int count) {
     for (int i = 0; i < count; i++) {
-      pages.setInt((int) Objects.checkIndex((numbers[i] - least) >>> PAGE_BITS, lastPage), 1);
-    }
-  }
+      int page = (int) Objects.checkIndex((numbers[i] - least) >>> PAGE_BITS, lastPage);
+ if (pages.getInt(page) == 0) { pages.setInt(page, slots); slots = Math.addExact(slots, PAGE_SLOTS); } } }
 
-  private void placePages() {
-    for (int page = 0; page < lastPage; page++) {
-      if (pages.getInt(page) != 0) {
-        pages.setInt(page, slots);
-        slots = Math.addExact(slots, 1 << PAGE_BITS);
-      }
-    }
-  }
+ /** The first slot of each page that is in use, in the order of their numbers. */
+ IntStream pagesInOrder() { return IntStream.range(0, lastPage).map(pages::getInt).filter(first -> first > 0); }
 
   int slots() {
     return slots;
   }
 
-  /** A greater number of the files has a greater slot, and none has slot 0. */
+  /** No number of the files has a slot in the first page. */
   void findSlots(long[] numbers, int count, int[] found) {
     for (int i = 0; i < count; i++) {
       found[i] = (int) Math.min(lastPage, (numbers[i] - least) >>> PAGE_BITS);
     }
     pages.gatherInts(found, count, found);
     for (int i = 0; i < count; i++) {
-      found[i] += (int) (numbers[i] - least) & ((1 << PAGE_BITS) - 1);
+      found[i] += (int) (numbers[i] - least) & (PAGE_SLOTS - 1);
     }
   }
 
   @Override
-  public void close() {
-
-    pages.close();
+  public void close() { pages.close();
   }
 }

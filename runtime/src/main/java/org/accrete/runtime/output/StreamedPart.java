@@ -1,4 +1,5 @@
 package org.accrete.runtime.output;
+import java.util.Optional;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -33,7 +34,7 @@ public record StreamedPart(
   @Override
   public List<Part> inputs() {
     return order.plan().streamedTo(store).stream()
-        .flatMap(source -> Stream.concat(Stream.of(source.table()), source.index().stream()))
+        .flatMap(source -> Stream.of(Optional.of(source.table()), source.index(), source.labelsOfCells()).flatMap(Optional::stream))
         .flatMap(this::partsOf)
         .toList();
   }

@@ -1,6 +1,7 @@
 package org.accrete.runtime.components;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -29,18 +30,17 @@ final class BroadcastFetchTest {
 
   @Test
   void aNodeAsksForAFewPartsFromItsOwnPlaceOn() {
-    assertTrue(advance(_ -> false).isEmpty());
+    assertFalse(advance(_ -> false));
     assertEquals(IntStream.range(600, 600 + BroadcastFetch.MOST_ASKED).boxed().toList(), asked);
   }
 
   @Test
   void aLatePartHoldsUpNoOther() {
-    assertTrue(advance(partition -> partition != 601).isEmpty());
-    assertEquals(1200, advance(_ -> true).orElseThrow().size());
+    assertFalse(advance(partition -> partition != 601)); assertEquals(1199, fetch.takeArrived().size()); assertTrue(advance(_ -> true)); assertEquals(1, fetch.takeArrived().size());
     assertEquals(List.of(601), asked);
   }
 
-  private Optional<List<TableFile>> advance(IntPredicate isHere) {
+  private boolean advance(IntPredicate isHere) {
     asked.clear();
     return fetch.advance(part -> {
       asked.add(part.partition());

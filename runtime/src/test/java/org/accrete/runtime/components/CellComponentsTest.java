@@ -1,4 +1,5 @@
 package org.accrete.runtime.components;
+import java.util.Arrays;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
@@ -37,18 +38,26 @@ final class CellComponentsTest {
   private static void expectNumbered(int contacts, IntUnaryOperator left, IntUnaryOperator right) {
     int[] lefts = IntStream.range(0, contacts).map(left).toArray();
     int[] rights = IntStream.range(0, contacts).map(right).toArray();
-    SymbolDictionary symbols = new SymbolDictionary();
-    long[][] ends = {cellsOf(IntStream.of(lefts)), cellsOf(IntStream.of(rights))};
-    RowBlock rows = new RowBlock(List.of(Type.NUMBER, Type.NUMBER), ends, contacts, symbols);
-    TableFile file = TableImage.unordered(rows, new NativeMemory()).open(symbols);
+    
+    
     long[] found = cellsOf(IntStream.range(0, CELLS));
-    try (CellComponents components = new CellComponents(new NativeMemory(), List.of(file))) {
+    try (CellComponents components = new CellComponents(new NativeMemory())) {
+ // The greater cells may come first, and so get the lesser slots.
+ components.add(List.of(file(lefts, rights, contacts - 1, contacts)));
+ components.add(List.of(file(lefts, rights, 0, contacts)));
+ components.finish();
       components.replace(found, CELLS, new int[CELLS]);
     }
     assertArrayEquals(numberByPropagation(lefts, rights), found);
   }
 
-  private static long[] numberByPropagation(int[] lefts, int[] rights) {
+  private static TableFile file(int[] lefts, int[] rights, int from, int to) {
+ SymbolDictionary symbols = new SymbolDictionary();
+ long[][] ends = {cellsOf(Arrays.stream(lefts, from, to)), cellsOf(Arrays.stream(rights, from, to))};
+ RowBlock rows = new RowBlock(List.of(Type.NUMBER, Type.NUMBER), ends, to - from, symbols);
+ return TableImage.unordered(rows, new NativeMemory()).open(symbols); }
+
+ private static long[] numberByPropagation(int[] lefts, int[] rights) {
     int[] least = IntStream.range(0, CELLS).toArray();
     boolean[] hasContact = new boolean[CELLS];
     for (boolean changed = true; changed; ) {

@@ -29,7 +29,7 @@ final class ComponentLabelsTest {
     long[][] rows = {asked.clone(), asked};
 
     try (ComponentLabels labels =
-        new ComponentLabels(new NativeMemory(), List.of(file(dense), file(alone)))) {
+        new ComponentLabels(new NativeMemory())) { labels.add(List.of(file(dense))); labels.add(List.of(file(alone))); labels.finish();
       int count = asked.length;
       assertEquals(labelled.length, labels.replace(rows, count, new int[count], new int[count]));
     }

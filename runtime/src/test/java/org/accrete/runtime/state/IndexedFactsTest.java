@@ -259,7 +259,7 @@ class IndexedFactsTest {
     ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, VECTOR);
     try (FirstValueStore cells =
         new FirstValueStore(TYPES, Optional.of(index()), (_, _) -> {}, buffers)) {
-      PendingCentres centres = new PendingCentres(cells, 0, new FloodSize(1), () -> 1);
+      PendingCentres centres = new PendingCentres(cells, 0, new FloodSize(1, 100, 0), () -> 1);
       cells.setExpectsCentres(true);
       for (int key = 0; key < INDEXED * INDEXED; key++) {
         centres.rewind(1, 1);
@@ -279,7 +279,7 @@ class IndexedFactsTest {
     ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, 8);
     try (FirstValueStore cells =
         new FirstValueStore(TYPES, Optional.of(index()), (_, _) -> {}, buffers)) {
-      PendingCentres centres = new PendingCentres(cells, 0, new FloodSize(1), () -> 0);
+      PendingCentres centres = new PendingCentres(cells, 0, new FloodSize(1, 100, 0), () -> 0);
       var _ = centres.admit(true);
       long[][] offers = new long[3][4];
       assertEquals(4, centres.take(4, offers));

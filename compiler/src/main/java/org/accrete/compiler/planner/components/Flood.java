@@ -48,7 +48,7 @@ record Flood(
    * The names of what one flood seals.
    *
    * @param cells the keys, a vertex and its cell
-   * @param contacts two cells, the lesser first
+   * @param contacts two cells, in either order
    */
   record Tables(String cells, String contacts) {
     static Tables of(ComponentsProblem problem) {

@@ -1,0 +1,84 @@
+package org.accrete.runtime.components;
+import org.accrete.core.query.Cancellation;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.TableFile;
+
+/**
+ * Gives the parts of a broadcast table to its reader on another thread, while the later ones are
+ * still arriving. At most one task uses the reader at a time. The caller locks.
+ */
+final class BroadcastRead<T extends BroadcastRead.Reader> {
+  /** Makes something of a table's parts, in whatever order they come. */
+  interface Reader extends AutoCloseable {
+    void add(List<TableFile> files);
+
+    /** There are no more. */
+    void finish();
+
+    @Override
+    void close();
+  }
+
+  final T reader;
+
+  private final BroadcastFetch fetch;
+  private CompletableFuture<?> task = CompletableFuture.completedFuture(true);
+  private boolean hasAllParts;
+
+  BroadcastRead(T reader, BroadcastFetch fetch) {
+    this.reader = reader;
+    this.fetch = fetch;
+  }
+
+  /** For a reader that has finished already. */
+  static <T extends Reader> BroadcastRead<T> finished(T reader) {
+    BroadcastRead<T> read = new BroadcastRead<>(reader, new BroadcastFetch(List.of(), 0));
+    read.hasAllParts = true;
+    return read;
+  }
+
+  /** Throws whatever has made a task fail. It must then be {@linkplain #end ended}. */
+  void advance(PartStorage parts, Executor compute, Runnable checkCancelled) {
+    boolean isIdle = task.isDone();
+    if (isIdle) {
+      var _ = task.join();
+    }
+    if (hasAllParts) {
+      return;
+    }
+    boolean isLast = fetch.advance(parts::open);
+    List<TableFile> files = isIdle ? fetch.takeArrived() : List.of();
+    if (isIdle && (isLast || !files.isEmpty())) {
+      hasAllParts = isLast;
+      task = CompletableFuture.runAsync(() -> { var _ = Cancellation.run(checkCancelled, () -> read(files, isLast)); }, files.isEmpty() ? Runnable::run : compute);
+    }
+  }
+
+  private T read(List<TableFile> files, boolean areLast) {
+    reader.add(files);
+    if (areLast) {
+      reader.finish(); } return reader; }
+
+  boolean isFinished() {
+    return hasAllParts && task.state() == Future.State.SUCCESS;
+  }
+
+  /** Once no task uses the reader, hands it on if it has finished, and otherwise closes it. */
+  void end(Consumer<T> ifFinished) {
+    boolean wouldFinish = hasAllParts;
+    var _ =
+        task.whenComplete((_, failure) -> {
+          if (wouldFinish && failure == null) {
+            ifFinished.accept(reader);
+          } else {
+            reader.close();
+          }
+        });
+  }
+}
