@@ -6,11 +6,13 @@ import java.nio.ByteBuffer;
  * A column as bytes between nodes, with each run of equal values written once if that is shorter.
  *
  * <p>Such a column is a marker, a bit for each row that begins a run, and the runs' values in the
- * form of {@link ColumnCodec}. Any other is a different marker and all its values in that form.
+ * form of {@link ColumnCodec}. Any other is a different marker and all its values in that form, or
+ * in that of {@link BitPackedCodec}.
  */
 public final class RunLengthCodec {
   private static final int PLAIN = 0;
   private static final int RUNS = 1;
+  private static final int PACKED = 2;
   private static final int FEWEST_ROWS = 16;
   private static final int PAIRS_SAMPLED = 16;
 
@@ -39,11 +41,27 @@ public final class RunLengthCodec {
     ColumnCodec.write(out, type, values, runs, symbols);
   }
 
+  /**
+   * As {@link #write}, but to the bit. If they {@code areKeys}, their hashes chose one partition.
+   */
+  public static void writeTightly(
+      ByteSink out, Type type, long[] values, int rows, SymbolDictionary symbols, boolean areKeys) {
+    if (type == Type.SYMBOL || rows == 0 || hasRuns(values, rows)) {
+      write(out, type, values, rows, symbols);
+    } else {
+      BitPackedCodec.write(out.putByte(PACKED), values, rows, areKeys);
+    }
+  }
+
   /** Reads into {@code values[0..rows)}, from a buffer that {@link ColumnCodec#read} accepts. */
   public static void read(
       ByteBuffer in, Type type, long[] values, int rows, SymbolDictionary symbols) {
-    if (in.get() == PLAIN) {
+    int form = in.get();
+    if (form == PLAIN) {
       ColumnCodec.read(in, type, values, rows, symbols);
+      return;
+    } else if (form == PACKED) {
+      BitPackedCodec.read(in, values, rows);
       return;
     }
     byte[] bytes = in.array();

@@ -5,7 +5,8 @@ package org.accrete.core.plan;
  *
  * @param keysPerFirstCentre one key in so many is pending at first. Twice as many hops follow, and
  *     on paths a cell gets half as many vertices
- * @param blockBits a partition has consecutive numbers for 2 to this many of its cells. Its contacts then pack tightly, and no memory is wasted if it has more cells than another
+ * @param blockBits a partition has consecutive numbers for 2 to this many of its cells. Its
+ *     contacts then pack tightly, and no memory is wasted if it has more cells than another
  */
 public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
   /** Any wider, and the cells would hardly be fewer than the vertices. */
@@ -22,13 +23,14 @@ public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
 
   private static final int MOST_BLOCK_BITS = 12;
 
- /** Blocks are no longer than a partition is likely to fill. */
- private static final int KEYS_PER_NUMBER_OF_A_BLOCK = 64;
+  /** Blocks are no longer than a partition is likely to fill. */
+  private static final int KEYS_PER_NUMBER_OF_A_BLOCK = 64;
 
- /** For an index of about so many keys. */
- public static FloodSize of(double keys, int partitions, int keysPerFirstCentre) {
- int bits = Math.getExponent(keys / partitions / KEYS_PER_NUMBER_OF_A_BLOCK);
- return new FloodSize(partitions, keysPerFirstCentre, Math.clamp(bits, 0, MOST_BLOCK_BITS)); }
+  /** For an index of about so many keys. */
+  public static FloodSize of(double keys, int partitions, int keysPerFirstCentre) {
+    int bits = Math.getExponent(keys / partitions / KEYS_PER_NUMBER_OF_A_BLOCK);
+    return new FloodSize(partitions, keysPerFirstCentre, Math.clamp(bits, 0, MOST_BLOCK_BITS));
+  }
 
   /**
    * The number of a partition's cell. No two partitions or serial numbers share one.
@@ -49,8 +51,11 @@ public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
             ? attempt * range + made
             : SHORT_RANGES * range + serial;
     long block = (number >> blockBits) * partitions + partition;
- return Relabelling.FIRST_CELL + (block << blockBits) + (number & ((1 << blockBits) - 1)); }
+    return Relabelling.FIRST_CELL + (block << blockBits) + (number & ((1 << blockBits) - 1));
+  }
 
- /** The partition that has the cell's centre. */
- public int partitionOf(long cell) { return (int) (((cell - Relabelling.FIRST_CELL) >> blockBits) % partitions); }
+  /** The partition that has the cell's centre. */
+  public int partitionOf(long cell) {
+    return (int) (((cell - Relabelling.FIRST_CELL) >> blockBits) % partitions);
+  }
 }

@@ -1,6 +1,7 @@
 package org.accrete.core.table;
 
 import java.util.stream.IntStream;
+import org.accrete.core.columns.BitPacker;
 
 /**
  * The five words that describe one block of a {@link PackedSeries}. Its value number i is

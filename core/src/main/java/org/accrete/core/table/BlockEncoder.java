@@ -7,6 +7,7 @@ import static org.accrete.core.table.BlockDescriptor.RUN_LENGTH;
 import static org.accrete.core.table.BlockDescriptor.VALUES_PER_MARK;
 
 import java.util.Optional;
+import org.accrete.core.columns.BitPacker;
 import org.accrete.core.columns.Hashing;
 import org.jspecify.annotations.Nullable;
 

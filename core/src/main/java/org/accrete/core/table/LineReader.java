@@ -11,6 +11,7 @@ import java.lang.ref.Reference;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.BitPacker;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.NativeAccess;
 import org.accrete.core.memory.RowList;

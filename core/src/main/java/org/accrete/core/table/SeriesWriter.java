@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.accrete.core.columns.BitPacker;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;

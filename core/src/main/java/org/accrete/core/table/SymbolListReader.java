@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.accrete.core.columns.BitPacker;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;

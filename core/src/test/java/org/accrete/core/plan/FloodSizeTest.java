@@ -15,7 +15,9 @@ final class FloodSizeTest {
     Set<Long> cells = new HashSet<>();
     for (int keys : new int[] {1, 15, 16, 17, 100, 400}) {
       for (long serial = 0; serial < 70L * keys; serial++) {
-        long cell = size.cell(keys, keys, serial); assertEquals(keys, size.partitionOf(cell)); assertTrue(cells.add(cell), keys + " keys, serial " + serial);
+        long cell = size.cell(keys, keys, serial);
+        assertEquals(keys, size.partitionOf(cell));
+        assertTrue(cells.add(cell), keys + " keys, serial " + serial);
       }
     }
   }

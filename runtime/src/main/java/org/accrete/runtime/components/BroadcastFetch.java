@@ -33,7 +33,8 @@ final class BroadcastFetch {
     missing = new ArrayDeque<>(inTurn);
   }
 
-  /** Asks for the next parts, and says whether all have arrived. */ boolean advance(Function<Part, Optional<MemorySegment>> open) {
+  /** Asks for the next parts, and says whether all have arrived. */
+  boolean advance(Function<Part, Optional<MemorySegment>> open) {
     int asked = 0;
     for (Iterator<Part> next = missing.iterator(); next.hasNext() && asked < MOST_ASKED; ) {
       Part part = next.next();
@@ -45,8 +46,13 @@ final class BroadcastFetch {
         asked++;
       }
     }
-    return missing.isEmpty(); }
+    return missing.isEmpty();
+  }
 
-/** Those that have come since the last call, in any order. */
-List<TableFile> takeArrived() { List<TableFile> taken = List.copyOf(files); files.clear(); return taken; }
+  /** Those that have come since the last call, in any order. */
+  List<TableFile> takeArrived() {
+    List<TableFile> taken = List.copyOf(files);
+    files.clear();
+    return taken;
+  }
 }

@@ -1,11 +1,11 @@
 package org.accrete.runtime.components;
-import org.accrete.core.query.Cancellation;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.accrete.core.query.Cancellation;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.TableFile;
 
@@ -56,14 +56,22 @@ final class BroadcastRead<T extends BroadcastRead.Reader> {
     List<TableFile> files = isIdle ? fetch.takeArrived() : List.of();
     if (isIdle && (isLast || !files.isEmpty())) {
       hasAllParts = isLast;
-      task = CompletableFuture.runAsync(() -> { var _ = Cancellation.run(checkCancelled, () -> read(files, isLast)); }, files.isEmpty() ? Runnable::run : compute);
+      task =
+          CompletableFuture.runAsync(
+              () -> {
+                var _ = Cancellation.run(checkCancelled, () -> read(files, isLast));
+              },
+              files.isEmpty() ? Runnable::run : compute);
     }
   }
 
   private T read(List<TableFile> files, boolean areLast) {
     reader.add(files);
     if (areLast) {
-      reader.finish(); } return reader; }
+      reader.finish();
+    }
+    return reader;
+  }
 
   boolean isFinished() {
     return hasAllParts && task.state() == Future.State.SUCCESS;

@@ -6,16 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Relabelling;
-import org.accrete.core.query.Cancellation;
 import org.accrete.core.storage.PartStorage;
-import org.accrete.core.table.Part;
-import org.accrete.core.table.TableFile;
 import org.accrete.runtime.port.StageOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +26,7 @@ public final class BroadcastTables {
   private final Map<Optional<Long>, BroadcastRead<ComponentLabels>> labels = new HashMap<>();
 
   private final Map<Optional<Long>, BestSeeds> bestSeeds = new HashMap<>();
-  
+
   private final double firstFetched;
 
   private int holders = 1;
@@ -58,22 +52,40 @@ public final class BroadcastTables {
       components.computeIfAbsent(
           each.contacts(),
           contacts ->
-              contacts.flatMap(recent::take).map(BroadcastRead::finished).orElseGet(() -> new BroadcastRead<>(new CellComponents(memory), fetchOf(contacts))));
- labels.computeIfAbsent(each.labels(), table -> new BroadcastRead<>(new ComponentLabels(memory), fetchOf(table)));
- isReady &= advance(components, each.contacts(), parts, compute);
- isReady &= advance(labels, each.labels(), parts, compute);
- }
- return isReady;
- }
+              contacts
+                  .flatMap(recent::take)
+                  .map(BroadcastRead::finished)
+                  .orElseGet(
+                      () -> new BroadcastRead<>(new CellComponents(memory), fetchOf(contacts))));
+      labels.computeIfAbsent(
+          each.labels(), table -> new BroadcastRead<>(new ComponentLabels(memory), fetchOf(table)));
+      isReady &= advance(components, each.contacts(), parts, compute);
+      isReady &= advance(labels, each.labels(), parts, compute);
+    }
+    return isReady;
+  }
 
- private BroadcastFetch fetchOf(Optional<Long> table) { return new BroadcastFetch(table.map(order.inputs()::get).orElse(List.of()), firstFetched); }
+  private BroadcastFetch fetchOf(Optional<Long> table) {
+    return new BroadcastFetch(table.map(order.inputs()::get).orElse(List.of()), firstFetched);
+  }
 
- private <T extends BroadcastRead.Reader> boolean advance(Map<Optional<Long>, BroadcastRead<T>> all, Optional<Long> table, PartStorage parts, Executor compute) {
- BroadcastRead<T> read = Objects.requireNonNull(all.get(table));
- try { read.advance(parts, compute, this::requireHolder); } catch (RuntimeException e) { all.remove(table); read.end(BroadcastRead.Reader::close); throw e; }
- return read.isFinished(); }
+  private <T extends BroadcastRead.Reader> boolean advance(
+      Map<Optional<Long>, BroadcastRead<T>> all,
+      Optional<Long> table,
+      PartStorage parts,
+      Executor compute) {
+    BroadcastRead<T> read = Objects.requireNonNull(all.get(table));
+    try {
+      read.advance(parts, compute, this::requireHolder);
+    } catch (RuntimeException e) {
+      all.remove(table);
+      read.end(BroadcastRead.Reader::close);
+      throw e;
+    }
+    return read.isFinished();
+  }
 
- private synchronized void requireHolder() {
+  private synchronized void requireHolder() {
     if (holders == 0) {
       throw new CancellationException();
     }
@@ -116,8 +128,12 @@ public final class BroadcastTables {
     if (--holders == 0) {
       bestSeeds.values().forEach(BestSeeds::close);
       boolean isLastUse = labels.keySet().stream().anyMatch(Optional::isPresent);
-      components.forEach((contacts, each) -> each.end(isLastUse || contacts.isEmpty() ? CellComponents::close : found -> recent.keep(contacts.get(), found)));
- labels.values().forEach(each -> each.end(ComponentLabels::close));
+      components.forEach((contacts, each) ->
+          each.end(
+              isLastUse || contacts.isEmpty()
+                  ? CellComponents::close
+                  : found -> recent.keep(contacts.get(), found)));
+      labels.values().forEach(each -> each.end(ComponentLabels::close));
     }
   }
 }

@@ -13,33 +13,62 @@ import org.accrete.core.table.TableFile;
  * numbered as {@link Relabelling} says. Any number of threads may read it.
  */
 final class CellComponents implements BroadcastRead.Reader {
- /** The first files touch nearly every page, and so little more room spares copying them all. */
- private static final int SLOTS_PER_SPARE = 16;
+  /** The first files touch nearly every page, and so little more room spares copying them all. */
+  private static final int SLOTS_PER_SPARE = 16;
 
   /**
-   * At first a cell has a lesser slot of its component, or 0 if it has the least. In the end it has the complement of its component, or 0 if it has no contact.
+   * At first a cell has a lesser slot of its component, or 0 if it has the least. In the end it has
+   * the complement of its component, or 0 if it has no contact.
    */
   private final NativeArray parents;
 
   private final SparseSlots cells;
-  private int capacity; private int components;
+  private int capacity;
+  private int components;
 
- CellComponents(Memory memory) { cells = new SparseSlots(memory, Relabelling.FIRST_CELL); parents = new NativeArray(memory); }
+  CellComponents(Memory memory) {
+    cells = new SparseSlots(memory, Relabelling.FIRST_CELL);
+    parents = new NativeArray(memory);
+  }
 
- @Override public void add(List<TableFile> contacts) {
- cells.add(contacts, 2);
- if (cells.slots() > capacity) { capacity = cells.slots() + cells.slots() / SLOTS_PER_SPARE; parents.reserveInts(capacity); }
- int[] lefts = new int[RowList.BLOCK_ROWS];
- int[] rights = new int[RowList.BLOCK_ROWS];
- int[] spare = new int[RowList.BLOCK_ROWS];
- for (TableFile file : contacts) { file.cursor(HashRange.ALL).drainTo((ends, count) -> {
- cells.findSlots(ends[0], count, lefts); cells.findSlots(ends[1], count, rights); unite(lefts, rights, count, spare); }); } }
+  @Override
+  public void add(List<TableFile> contacts) {
+    cells.add(contacts, 2);
+    if (cells.slots() > capacity) {
+      capacity = cells.slots() + cells.slots() / SLOTS_PER_SPARE;
+      parents.reserveInts(capacity);
+    }
+    int[] lefts = new int[RowList.BLOCK_ROWS];
+    int[] rights = new int[RowList.BLOCK_ROWS];
+    int[] spare = new int[RowList.BLOCK_ROWS];
+    for (TableFile file : contacts) {
+      file.cursor(HashRange.ALL)
+          .drainTo((ends, count) -> {
+            cells.findSlots(ends[0], count, lefts);
+            cells.findSlots(ends[1], count, rights);
+            unite(lefts, rights, count, spare);
+          });
+    }
+  }
 
- /** Slots follow the order in which this node got the parts, but components are numbered alike on all. */
- @Override public void finish() {
- int[] spare = new int[SparseSlots.PAGE_SLOTS];
- for (int first = spare.length; first < cells.slots(); first += spare.length) { prefetchParents(first, spare); pointAtRoots(first, first + spare.length); }
- cells.pagesInOrder().forEach(first -> { prefetchParents(first, spare); number(first, first + spare.length); }); }
+  /**
+   * Slots follow the order in which this node got the parts, but components are numbered alike on
+   * all.
+   */
+  @Override
+  public void finish() {
+    int[] spare = new int[SparseSlots.PAGE_SLOTS];
+    for (int first = spare.length; first < cells.slots(); first += spare.length) {
+      prefetchParents(first, spare);
+      pointAtRoots(first, first + spare.length);
+    }
+    cells
+        .pagesInOrder()
+        .forEach(first -> {
+          prefetchParents(first, spare);
+          number(first, first + spare.length);
+        });
+  }
 
   /**
    * Rem's algorithm with splicing. All the pairs take each step side by side, so that their cache
@@ -78,8 +107,11 @@ final class CellComponents implements BroadcastRead.Reader {
   }
 
   private void prefetchParents(int first, int[] spare) {
- for (int i = 0; i < spare.length; i++) { spare[i] = Math.max(0, parents.getInt(first + i)); }
- parents.gatherInts(spare, spare.length, spare); }
+    for (int i = 0; i < spare.length; i++) {
+      spare[i] = Math.max(0, parents.getInt(first + i));
+    }
+    parents.gatherInts(spare, spare.length, spare);
+  }
 
   /** A cell's parent comes before it. A root that has a child comes to point at itself. */
   private void pointAtRoots(int from, int to) {
@@ -93,9 +125,17 @@ final class CellComponents implements BroadcastRead.Reader {
   }
 
   /** A root takes its number when the first cell of its component is met. */
- private void number(int from, int to) { for (int slot = from; slot < to; slot++) {
- int root = parents.getInt(slot);
- if (root > 0) { if (parents.getInt(root) > 0) { parents.setInt(root, ~components++); } parents.setInt(slot, parents.getInt(root)); } } }
+  private void number(int from, int to) {
+    for (int slot = from; slot < to; slot++) {
+      int root = parents.getInt(slot);
+      if (root > 0) {
+        if (parents.getInt(root) > 0) {
+          parents.setInt(root, ~components++);
+        }
+        parents.setInt(slot, parents.getInt(root));
+      }
+    }
+  }
 
   /** How many components have contacts. */
   int count() {

@@ -1,43 +1,61 @@
 package org.accrete.runtime.components;
-import org.accrete.core.table.Statistics;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.table.HashRange;
+import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 
 /**
- * The labels of all components that have one, in one node's memory . A bitmap with ranks finds them, which mostly stays in the processor's cache. Any number
- * of threads may read it.
+ * The labels of all components that have one, in one node's memory . A bitmap with ranks finds
+ * them, which mostly stays in the processor's cache. Any number of threads may read it.
  */
 final class ComponentLabels implements Labels, BroadcastRead.Reader {
   private static final int WORD_BITS = 5;
 
-  private final Memory memory; private final List<TableFile> files = new ArrayList<>(); private SparseSlots components;
+  private final Memory memory;
+  private final List<TableFile> files = new ArrayList<>();
+  private SparseSlots components;
 
   /** For each 32 slots, a bit for each that has a label, and then the labels before them. */
   private final NativeArray words;
 
   private final NativeArray labels;
 
-  ComponentLabels(Memory memory) { this.memory = memory; components = new SparseSlots(memory, 0); words = new NativeArray(memory); labels = new NativeArray(memory); }
+  ComponentLabels(Memory memory) {
+    this.memory = memory;
+    components = new SparseSlots(memory, 0);
+    words = new NativeArray(memory);
+    labels = new NativeArray(memory);
+  }
 
- @Override public void add(List<TableFile> more) { files.addAll(more); }
+  @Override
+  public void add(List<TableFile> more) {
+    files.addAll(more);
+  }
 
- @Override public void finish() {
- components = new SparseSlots(memory, SparseSlots.bounds(files, 1).mapToLong(Statistics.ColumnBounds::least).min().orElse(0));
- components.add(files, 1);
- words.reserve(components.slots() >> WORD_BITS);
- int[] places = new int[RowList.BLOCK_ROWS];
- forEachBlock((rows, count) -> mark(rows[0], count, places));
- labels.reserve(rank());
- forEachBlock((rows, count) -> { find(rows[0], count, places); labels.scatter(places, count, rows[1]); });
- files.clear(); }
+  @Override
+  public void finish() {
+    components =
+        new SparseSlots(
+            memory,
+            SparseSlots.bounds(files, 1).mapToLong(Statistics.ColumnBounds::least).min().orElse(0));
+    components.add(files, 1);
+    words.reserve(components.slots() >> WORD_BITS);
+    int[] places = new int[RowList.BLOCK_ROWS];
+    forEachBlock((rows, count) -> mark(rows[0], count, places));
+    labels.reserve(rank());
+    forEachBlock((rows, count) -> {
+      find(rows[0], count, places);
+      labels.scatter(places, count, rows[1]);
+    });
+    files.clear();
+  }
 
- private void forEachBlock( RowList.Sink sink) {
+  private void forEachBlock(RowList.Sink sink) {
     files.forEach(file -> file.cursor(HashRange.ALL).drainTo(sink));
   }
 

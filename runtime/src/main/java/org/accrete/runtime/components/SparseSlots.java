@@ -1,9 +1,9 @@
 package org.accrete.runtime.components;
-import java.util.stream.Stream;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.table.HashRange;
@@ -16,7 +16,8 @@ import org.accrete.core.table.TableFile;
  * cache. The first page of slots stands for every unused page.
  */
 final class SparseSlots implements AutoCloseable {
-  private static final int PAGE_BITS = 12; static final int PAGE_SLOTS = 1 << PAGE_BITS;
+  private static final int PAGE_BITS = 12;
+  static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
   /** For each page of the range, and one more for all other numbers, its first slot. */
   private final NativeArray pages;
@@ -26,17 +27,28 @@ final class SparseSlots implements AutoCloseable {
   private int slots = PAGE_SLOTS;
 
   /** For numbers from the {@code least} on. */
- SparseSlots(Memory memory, long least) { this.least = least; pages = new NativeArray(memory); }
+  SparseSlots(Memory memory, long least) {
+    this.least = least;
+    pages = new NativeArray(memory);
+  }
 
- /** Gives slots to the numbers in the first columns of the files. It must be called before any is found. */
- void add(List<TableFile> files, int columns) {
- long greatest = bounds(files, columns).mapToLong(Statistics.ColumnBounds::greatest).max().orElse(least);
- lastPage = Math.max(lastPage, Math.toIntExact(((greatest - least) >>> PAGE_BITS) + 1));
- pages.reserveInts(lastPage + 1);
- files.forEach(file -> markPages(file, columns)); }
+  /**
+   * Gives slots to the numbers in the first columns of the files. It must be called before any is
+   * found.
+   */
+  void add(List<TableFile> files, int columns) {
+    long greatest =
+        bounds(files, columns).mapToLong(Statistics.ColumnBounds::greatest).max().orElse(least);
+    lastPage = Math.max(lastPage, Math.toIntExact(((greatest - least) >>> PAGE_BITS) + 1));
+    pages.reserveInts(lastPage + 1);
+    files.forEach(file -> markPages(file, columns));
+  }
 
- static Stream<Statistics.ColumnBounds> bounds(List<TableFile> files, int columns) {
- return files.stream().flatMap(file -> IntStream.range(0, columns).mapToObj(column -> file.bounds(column, 0, file.rows()))); }
+  static Stream<Statistics.ColumnBounds> bounds(List<TableFile> files, int columns) {
+    return files.stream()
+        .flatMap(file ->
+            IntStream.range(0, columns).mapToObj(column -> file.bounds(column, 0, file.rows())));
+  }
 
   private void markPages(TableFile file, int columns) {
     file.cursor(HashRange.ALL)
@@ -50,10 +62,17 @@ final class SparseSlots implements AutoCloseable {
   private void markPages(long[] numbers, int count) {
     for (int i = 0; i < count; i++) {
       int page = (int) Objects.checkIndex((numbers[i] - least) >>> PAGE_BITS, lastPage);
- if (pages.getInt(page) == 0) { pages.setInt(page, slots); slots = Math.addExact(slots, PAGE_SLOTS); } } }
+      if (pages.getInt(page) == 0) {
+        pages.setInt(page, slots);
+        slots = Math.addExact(slots, PAGE_SLOTS);
+      }
+    }
+  }
 
- /** The first slot of each page that is in use, in the order of their numbers. */
- IntStream pagesInOrder() { return IntStream.range(0, lastPage).map(pages::getInt).filter(first -> first > 0); }
+  /** The first slot of each page that is in use, in the order of their numbers. */
+  IntStream pagesInOrder() {
+    return IntStream.range(0, lastPage).map(pages::getInt).filter(first -> first > 0);
+  }
 
   int slots() {
     return slots;
@@ -71,6 +90,7 @@ final class SparseSlots implements AutoCloseable {
   }
 
   @Override
-  public void close() { pages.close();
+  public void close() {
+    pages.close();
   }
 }

@@ -59,6 +59,10 @@ public record Channel(
         : Optional.empty();
   }
 
+  boolean isRoutedOnlyBy(int column) {
+    return route instanceof Route.Hashed(var key) && key.size() == 1 && key.getFirst() == column;
+  }
+
   Channel onLevel(int other) {
     return new Channel(types, route, merge, other, hubsOnly, isLastHop, topK);
   }

@@ -31,6 +31,9 @@ final class FrameWriter {
    */
   private static final int TEXT_PER_HEAP = 16;
 
+  /** With so many, a key's hash is a byte shorter than the key, and most bytes are sent twice. */
+  private static final int PARTITIONS_FOR_PACKING = 256;
+
   /** A batch whose symbols are still ids. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Deferred(
@@ -135,7 +138,12 @@ final class FrameWriter {
     int start = FrameCodec.beginBatch(frame, partition, number, generation, count);
     for (int c = 0; c < rows.length; c++) {
       System.arraycopy(rows[c], first, column, 0, count);
-      RunLengthCodec.write(frame, channel.types().get(c), column, count, symbols);
+      Type type = channel.types().get(c);
+      if (routes.owners().length >= PARTITIONS_FOR_PACKING) {
+        RunLengthCodec.writeTightly(frame, type, column, count, symbols, channel.isRoutedOnlyBy(c));
+      } else {
+        RunLengthCodec.write(frame, type, column, count, symbols);
+      }
     }
     textBytesInStep += hasLongSymbols(channel) ? frame.size() - start : 0;
     credits.spend(member, channel.level(), FrameCodec.endBatch(frame, start));

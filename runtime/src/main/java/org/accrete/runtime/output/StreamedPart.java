@@ -1,10 +1,10 @@
 package org.accrete.runtime.output;
-import java.util.Optional;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -34,7 +34,9 @@ public record StreamedPart(
   @Override
   public List<Part> inputs() {
     return order.plan().streamedTo(store).stream()
-        .flatMap(source -> Stream.of(Optional.of(source.table()), source.index(), source.labelsOfCells()).flatMap(Optional::stream))
+        .flatMap(source ->
+            Stream.of(Optional.of(source.table()), source.index(), source.labelsOfCells())
+                .flatMap(Optional::stream))
         .flatMap(this::partsOf)
         .toList();
   }

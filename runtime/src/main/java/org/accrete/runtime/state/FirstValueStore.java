@@ -1,9 +1,9 @@
 package org.accrete.runtime.state;
-import java.util.function.LongPredicate;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
@@ -33,7 +33,8 @@ public final class FirstValueStore extends KeyedStore {
   private final HashOrderedBuffer offers;
   private final PendingOffers pending;
   private boolean expectsCentres;
-  private int wantedBacklog; private LongPredicate isOwnCell = _ -> false;
+  private int wantedBacklog;
+  private LongPredicate isOwnCell = _ -> false;
 
   /** A direct-mapped cache of contacts, two longs each. Large cells meet over and over. */
   private long[] recent = {};
@@ -86,9 +87,11 @@ public final class FirstValueStore extends KeyedStore {
   }
 
   /** Says which cells have their centres in this partition. */
- void setOwnCells(LongPredicate isOwn) { isOwnCell = isOwn; }
+  void setOwnCells(LongPredicate isOwn) {
+    isOwnCell = isOwn;
+  }
 
- /** While centres are left to begin, more offers are sure to come, and a few may wait for them. */
+  /** While centres are left to begin, more offers are sure to come, and a few may wait for them. */
   void setExpectsCentres(boolean expects) {
     expectsCentres = expects;
   }
@@ -123,12 +126,20 @@ public final class FirstValueStore extends KeyedStore {
       columns[1][i] = columns[0][i] ^ difference;
     }
     int fresh = dropRecent(columns[0], columns[1], disputed);
- putOwnCellsFirst(columns[0], columns[1], fresh);
- contacts.add(columns, fresh); }
+    putOwnCellsFirst(columns[0], columns[1], fresh);
+    contacts.add(columns, fresh);
+  }
 
- /** Cells mostly meet at a centre. The first cells of the sorted contacts are then consecutive. */
- private void putOwnCellsFirst(long[] firsts, long[] seconds, int count) { for (int i = 0; i < count; i++) { long second = seconds[i];
- if (isOwnCell.test(second) && !isOwnCell.test(firsts[i])) { seconds[i] = firsts[i]; firsts[i] = second; } } }
+  /** Cells mostly meet at a centre. The first cells of the sorted contacts are then consecutive. */
+  private void putOwnCellsFirst(long[] firsts, long[] seconds, int count) {
+    for (int i = 0; i < count; i++) {
+      long second = seconds[i];
+      if (isOwnCell.test(second) && !isOwnCell.test(firsts[i])) {
+        seconds[i] = firsts[i];
+        firsts[i] = second;
+      }
+    }
+  }
 
   /** Says how many are left. An empty entry pairs a cell with itself, as no contact does. */
   private int dropRecent(long[] lessers, long[] greaters, int count) {

@@ -74,7 +74,8 @@ public final class PendingCentres implements PendingFacts {
     this.partition = Objects.checkIndex(partition, size.partitions());
     this.size = size;
     keys = cells.index.map(IndexKeys::count).orElse(0);
-    cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0)); cells.setOwnCells(cell -> size.partitionOf(cell) == partition);
+    cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
+    cells.setOwnCells(cell -> size.partitionOf(cell) == partition);
   }
 
   /**

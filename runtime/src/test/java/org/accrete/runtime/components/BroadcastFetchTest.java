@@ -14,7 +14,6 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +35,10 @@ final class BroadcastFetchTest {
 
   @Test
   void aLatePartHoldsUpNoOther() {
-    assertFalse(advance(partition -> partition != 601)); assertEquals(1199, fetch.takeArrived().size()); assertTrue(advance(_ -> true)); assertEquals(1, fetch.takeArrived().size());
+    assertFalse(advance(partition -> partition != 601));
+    assertEquals(1199, fetch.takeArrived().size());
+    assertTrue(advance(_ -> true));
+    assertEquals(1, fetch.takeArrived().size());
     assertEquals(List.of(601), asked);
   }
 

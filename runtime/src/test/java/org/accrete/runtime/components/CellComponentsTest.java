@@ -1,8 +1,8 @@
 package org.accrete.runtime.components;
-import java.util.Arrays;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
@@ -38,26 +38,28 @@ final class CellComponentsTest {
   private static void expectNumbered(int contacts, IntUnaryOperator left, IntUnaryOperator right) {
     int[] lefts = IntStream.range(0, contacts).map(left).toArray();
     int[] rights = IntStream.range(0, contacts).map(right).toArray();
-    
-    
+
     long[] found = cellsOf(IntStream.range(0, CELLS));
     try (CellComponents components = new CellComponents(new NativeMemory())) {
- // The greater cells may come first, and so get the lesser slots.
- components.add(List.of(file(lefts, rights, contacts - 1, contacts)));
- components.add(List.of(file(lefts, rights, 0, contacts)));
- components.finish();
+      // The greater cells may come first, and so get the lesser slots.
+      components.add(List.of(file(lefts, rights, contacts - 1, contacts)));
+      components.add(List.of(file(lefts, rights, 0, contacts)));
+      components.finish();
       components.replace(found, CELLS, new int[CELLS]);
     }
     assertArrayEquals(numberByPropagation(lefts, rights), found);
   }
 
   private static TableFile file(int[] lefts, int[] rights, int from, int to) {
- SymbolDictionary symbols = new SymbolDictionary();
- long[][] ends = {cellsOf(Arrays.stream(lefts, from, to)), cellsOf(Arrays.stream(rights, from, to))};
- RowBlock rows = new RowBlock(List.of(Type.NUMBER, Type.NUMBER), ends, to - from, symbols);
- return TableImage.unordered(rows, new NativeMemory()).open(symbols); }
+    SymbolDictionary symbols = new SymbolDictionary();
+    long[][] ends = {
+      cellsOf(Arrays.stream(lefts, from, to)), cellsOf(Arrays.stream(rights, from, to))
+    };
+    RowBlock rows = new RowBlock(List.of(Type.NUMBER, Type.NUMBER), ends, to - from, symbols);
+    return TableImage.unordered(rows, new NativeMemory()).open(symbols);
+  }
 
- private static long[] numberByPropagation(int[] lefts, int[] rights) {
+  private static long[] numberByPropagation(int[] lefts, int[] rights) {
     int[] least = IntStream.range(0, CELLS).toArray();
     boolean[] hasContact = new boolean[CELLS];
     for (boolean changed = true; changed; ) {

@@ -28,8 +28,10 @@ final class ComponentLabelsTest {
         LongStream.concat(Arrays.stream(alone), Arrays.stream(dense)).sorted().toArray();
     long[][] rows = {asked.clone(), asked};
 
-    try (ComponentLabels labels =
-        new ComponentLabels(new NativeMemory())) { labels.add(List.of(file(dense))); labels.add(List.of(file(alone))); labels.finish();
+    try (ComponentLabels labels = new ComponentLabels(new NativeMemory())) {
+      labels.add(List.of(file(dense)));
+      labels.add(List.of(file(alone)));
+      labels.finish();
       int count = asked.length;
       assertEquals(labelled.length, labels.replace(rows, count, new int[count], new int[count]));
     }

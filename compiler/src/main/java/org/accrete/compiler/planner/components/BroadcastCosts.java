@@ -59,8 +59,14 @@ record BroadcastCosts(PlanningContext context, Type label) {
   FloodSize sizeFor(double keys) {
     double balanced = Math.sqrt(keys / (KEYS_PER_SQUARED_WIDTH * context.thresholds().largeRows()));
     double cells = keys * CELLS_PER_FIRST_CENTRE / balanced;
-    boolean narrows = balanced > FloodSize.LEAST_KEYS_PER_FIRST_CENTRE && keys * FLOODED_BYTES_PER_KEY <= memoryBytes() && pays(keys, cells, cells, cells);
- return FloodSize.of(keys, context.partitions(), narrows ? (int) balanced : FloodSize.LEAST_KEYS_PER_FIRST_CENTRE);
+    boolean narrows =
+        balanced > FloodSize.LEAST_KEYS_PER_FIRST_CENTRE
+            && keys * FLOODED_BYTES_PER_KEY <= memoryBytes()
+            && pays(keys, cells, cells, cells);
+    return FloodSize.of(
+        keys,
+        context.partitions(),
+        narrows ? (int) balanced : FloodSize.LEAST_KEYS_PER_FIRST_CENTRE);
   }
 
   private double memoryBytes() {

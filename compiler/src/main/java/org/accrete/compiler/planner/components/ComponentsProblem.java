@@ -56,9 +56,11 @@ record ComponentsProblem(
     return labels.types().get(labels.types().size() - 2);
   }
 
-  Type labelType() { return labels.types().getLast(); }
+  Type labelType() {
+    return labels.types().getLast();
+  }
 
-/** The same problem, with names that are made up for it marked as of this version. */
+  /** The same problem, with names that are made up for it marked as of this version. */
   ComponentsProblem named(String version) {
     return new ComponentsProblem(
         prefix + StageBuilder.VERSION + version, labels, links, seeds, variables, keys);

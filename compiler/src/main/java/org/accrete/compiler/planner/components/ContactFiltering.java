@@ -106,7 +106,10 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
         keep);
   }
 
-  /** Holds pairs of cells in the partition where they are found. With no key they take a quarter less. */
+  /**
+   * Holds pairs of cells in the partition where they are found. With no key they take a quarter
+   * less.
+   */
   static Store store(String name) {
     return new Store(
         StageBuilder.displayName(name),

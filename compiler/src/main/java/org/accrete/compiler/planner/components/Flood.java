@@ -76,7 +76,8 @@ record Flood(
             .findFirst()
             .orElse(along.getFirst());
     Tables tables = tablesOfOneFlood(worklist, problem, index);
-    FloodSize size = new BroadcastCosts(worklist.context(), problem.labelType()).sizeFor(index.keys());
+    FloodSize size =
+        new BroadcastCosts(worklist.context(), problem.labelType()).sizeFor(index.keys());
     worklist.defineLater(tables.contacts(), () -> {});
     worklist.defineLater(
         tables.cells(),

@@ -1,35 +1,33 @@
-package org.accrete.core.table;
-
-import org.accrete.core.columns.ColumnCodec;
+package org.accrete.core.columns;
 
 /** Unsigned values of one width, end to end, lowest bits first. Each can be read with one load. */
-final class BitPacker {
+public final class BitPacker {
   /** A wider value might not lie within eight bytes, so it takes a whole word. */
   private static final int WIDEST_PACKED = Long.SIZE - Byte.SIZE;
 
   private BitPacker() {}
 
   /** The width for values up to this one. */
-  static int width(long greatest) {
+  public static int width(long greatest) {
     int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest);
     return bits > WIDEST_PACKED ? Long.SIZE : bits;
   }
 
-  static long mask(int width) {
+  public static long mask(int width) {
     return ~(-1L << width) | -(long) (width / Long.SIZE);
   }
 
-  static int bytes(int count, int width) {
+  public static int bytes(int count, int width) {
     return (count * width + Byte.SIZE - 1) / Byte.SIZE;
   }
 
   /**
    * Packs each value less {@code base}, and returns where they end. It needs a word of room more.
    */
-  static int pack(long[] values, int count, long base, int width, byte[] out, int start) {
+  public static int pack(long[] values, int count, long base, int width, byte[] out, int start) {
     if (width == Long.SIZE) {
       for (int i = 0; i < count; i++) {
-        Lines.LONGS.set(out, start + i * Long.BYTES, values[i] - base);
+        ColumnCodec.LONGS.set(out, start + i * Long.BYTES, values[i] - base);
       }
     } else if (width > 0) {
       int done = width <= WIDEST_PACKED / 4 ? count & -Byte.SIZE : 0;
@@ -46,7 +44,7 @@ final class BitPacker {
       long low = (values[i] - base) | (values[i + 1] - base) << width;
       long high = (values[i + 2] - base) | (values[i + 3] - base) << width;
       pending |= (low | high << (2 * width)) << (bit & 7);
-      Lines.LONGS.set(out, start + (bit >>> 3), pending);
+      ColumnCodec.LONGS.set(out, start + (bit >>> 3), pending);
       pending >>>= ((bit & 7) + 4 * width) & ~7;
     }
   }
@@ -57,13 +55,13 @@ final class BitPacker {
     long pending = 0;
     for (int i = from, bit = from * width; i < to; i++, bit += width) {
       pending |= (values[i] - base) << (bit & 7);
-      Lines.LONGS.set(out, start + (bit >>> 3), pending);
+      ColumnCodec.LONGS.set(out, start + (bit >>> 3), pending);
       pending >>>= ((bit & 7) + width) & ~7;
     }
   }
 
   /** The bytes must go on for a word after the last value's start. */
-  static void unpack(byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
+  public static void unpack(byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
     if (width == Long.SIZE) {
       ColumnCodec.reader(bytes).position(firstBit / Byte.SIZE).asLongBuffer().get(out, at, count);
       return;
@@ -72,7 +70,7 @@ final class BitPacker {
     unpackFours(bytes, firstBit, width, done, out, at);
     long mask = mask(width);
     for (int i = done, bit = firstBit + done * width; i < count; i++, bit += width) {
-      out[at + i] = ((long) Lines.LONGS.get(bytes, bit >>> 3) >>> (bit & 7)) & mask;
+      out[at + i] = ((long) ColumnCodec.LONGS.get(bytes, bit >>> 3) >>> (bit & 7)) & mask;
     }
   }
 
@@ -80,7 +78,7 @@ final class BitPacker {
       byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
     long mask = mask(width);
     for (int i = at, bit = firstBit; i < at + count; i += 4, bit += 4 * width) {
-      long four = (long) Lines.LONGS.get(bytes, bit >>> 3) >>> (bit & 7);
+      long four = (long) ColumnCodec.LONGS.get(bytes, bit >>> 3) >>> (bit & 7);
       out[i] = four & mask;
       out[i + 1] = (four >>> width) & mask;
       out[i + 2] = (four >>> (2 * width)) & mask;
