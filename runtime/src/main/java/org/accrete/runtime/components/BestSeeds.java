@@ -40,7 +40,7 @@ public final class BestSeeds implements AutoCloseable {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       chosen[kept] = i;
-      kept += 1 - SelectionVectors.isLess(held[i] ^ Long.MAX_VALUE, ranking.rank(seeds[i]));
+      kept += 1 - (int) SelectionVectors.isLess(held[i] ^ Long.MAX_VALUE, ranking.rank(seeds[i]));
     }
     // Threads cannot share spilled memory that is written, so its entries stay the worst.
     for (int i = 0; i < kept && !entries.isSpilled(); i++) {

@@ -25,7 +25,7 @@ final class FloodWidth {
    */
   static int of(FloodSize size, int keys, int keysLeft, int centres) {
     double narrowed = Math.sqrt((double) keys * keysLeft) / size.keysPerFirstCentre();
-    long widened = (long) centres * KEYS_PER_CENTRE / size.keysPerFirstCentre();
+    double widened = (double) centres * KEYS_PER_CENTRE / size.keysPerFirstCentre();
     return (int) Math.ceil(Math.max(Math.max(narrowed, widened), Math.sqrt(keys)));
   }
 }
