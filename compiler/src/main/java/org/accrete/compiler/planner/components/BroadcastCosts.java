@@ -14,7 +14,7 @@ record BroadcastCosts(PlanningContext context, Type label) {
   /**
    * Grouping a vertex by its cell costs as much as broadcasting a row does for so many partitions.
    */
-  private static final int PARTITIONS_PER_GROUPED_VERTEX = 12;
+  private static final int PARTITIONS_PER_GROUPED_VERTEX = 24;
 
   /** The same for a contact that is flooded in its turn. */
   private static final int PARTITIONS_PER_FLOODED_CONTACT = 40;
@@ -34,7 +34,7 @@ record BroadcastCosts(PlanningContext context, Type label) {
   private static final double KEYS_PER_SQUARED_WIDTH = 0.125;
 
   /** On a forest. Paths have 2. */
-  private static final double CELLS_PER_FIRST_CENTRE = 3.2;
+  private static final double CELLS_PER_FIRST_CENTRE = 3.5;
 
   /** A flood's slot, and a row of its index. */
   private static final int FLOODED_BYTES_PER_KEY = 24;
