@@ -81,6 +81,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](decisions/placement.md) | How many partitions, and where their backups go |
 | [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [stages as tasks](decisions/stages-as-tasks.md) | Why a large stage without recursion runs as a load does, and when it does not |
 | [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
 | [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |

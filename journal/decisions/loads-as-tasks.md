@@ -51,4 +51,4 @@ On one machine, with four nodes of two threads and 40 to 80 million rows, a load
 - A maker has a link to every source. That has not been tried on 1,000 nodes.
 - Small loads are slower than before. So, in one run on busy cores, was a load of 400 tiny relations: 74 s against 42.
 - The Python client repeats lost blocks, but not slow ones.
-- Index builds, counts, orderings and the later clustering of an unsorted table are still stages of queries.
+- Index builds, counts, orderings and the later clustering of an unsorted table are stages of queries, which [run as tasks](stages-as-tasks.md) only if they are large.

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.StageOrders;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.env.NodeId;
@@ -61,14 +61,15 @@ final class OrdersBuilder {
 
   ClusterOrders orders(Catalogue state) {
     List<StageOrder> stages = new ArrayList<>();
-    state
-        .all(RunningStage.class)
-        .forEach(stage -> stages.add(order(state, stage, stage.id(), List.of())));
+    state.all(RunningStage.class).stream()
+        .filter(stage -> !stage.plan().runsAsTasks())
+        .forEach(stage -> stages.add(StageOrders.of(state, stage, stage.id(), List.of())));
     for (UncopiedStage stage : state.all(UncopiedStage.class)) {
       stage
           .rebuild()
           .filter(_ -> stage.inputs().stream().allMatch(state::hasTable))
-          .ifPresent(rebuild -> stages.add(order(state, rebuild, stage.id(), stage.lostParts())));
+          .ifPresent(
+              rebuild -> stages.add(StageOrders.of(state, rebuild, stage.id(), stage.lostParts())));
     }
     Epoch epoch = view.epoch();
     long rebuildMillis =
@@ -110,31 +111,5 @@ final class OrdersBuilder {
             .map(IrreplaceableTable::table)
             .collect(Collectors.toCollection(TreeSet::new)),
         state.counters().nextTable());
-  }
-
-  private static StageOrder order(
-      Catalogue state, RunningStage stage, long firstTable, List<Part> lostParts) {
-    Map<Long, List<Part>> inputs = new LinkedHashMap<>();
-    stage.plan().inputs().forEach(table -> inputs.put(table.id(), state.parts(table)));
-    return new StageOrder(
-        stage.id(),
-        stage.analyst(),
-        stage.plan(),
-        inputs,
-        firstTable,
-        stage.rewinds(),
-        stage.quotaBytes(),
-        stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
-        stage.suspended(),
-        stage.afterFault(),
-        lostParts,
-        stage.firstOwners());
-  }
-
-  private static StageOrder.Snapshot snapshot(
-      Catalogue state, RunningStage.PendingSnapshot pendingSnapshot) {
-    Map<Integer, List<Part>> previous = new TreeMap<>();
-    pendingSnapshot.previous().forEach((store, table) -> previous.put(store, state.parts(table)));
-    return new StageOrder.Snapshot(pendingSnapshot.firstTable(), previous);
   }
 }

@@ -96,18 +96,26 @@ public final class Leader {
     rebalancer = new Rebalancer(context, workingState, replicaTracker);
     datasets = new DatasetManager(workingState, replicaTracker);
 
-    queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
-    saves = new SavedRelations(workingState, datasets);
-    tags = new Tags(workingState, datasets);
-    replication = new ReplicationPolicy(workingState, replicaTracker);
-    catalogueGc = new CatalogueGc(workingState, queries::archive);
-    archives = new ArchiveReader(context, workingState);
     passes =
         new PassManager(
             workingState,
             replicaTracker,
             context.thresholds().broadcastRows(),
             context.taskValues());
+    queries =
+        new QueryManager(
+            context.alsoKnowing(passes.stages()::progress),
+            workingState,
+            replicaTracker,
+            rebalancer,
+            datasets,
+            passes);
+    saves = new SavedRelations(workingState, datasets);
+    tags = new Tags(workingState, datasets);
+    replication = new ReplicationPolicy(workingState, replicaTracker);
+    catalogueGc = new CatalogueGc(workingState, queries::archive);
+    archives = new ArchiveReader(context, workingState);
+
     loads =
         new LoadManager(
             workingState, replicaTracker, rebalancer, datasets, passes, context.thresholds());

@@ -49,4 +49,28 @@ public record LeaderContext(
     LongFunction<Optional<StageProgress>> progress,
     FusedQueries fusedQueries,
     Function<Part, CompletableFuture<byte[]>> answerFiles,
-    Consumer<String> log) {}
+    Consumer<String> log) {
+
+  /** The same, but it also knows the progress of the stages that no engine runs. */
+  public LeaderContext alsoKnowing(LongFunction<Optional<StageProgress>> others) {
+    return new LeaderContext(
+        self,
+        build,
+        partitions,
+        timings,
+        thresholds,
+        taskValues,
+        scheduler,
+        wallClock,
+        sender,
+        consensus,
+        committedState,
+        folder,
+        controlThread,
+        planningPool,
+        stage -> progress.apply(stage).or(() -> others.apply(stage)),
+        fusedQueries,
+        answerFiles,
+        log);
+  }
+}

@@ -197,7 +197,9 @@ final class SickNodes implements FailSlowDetector.Listener {
   private boolean anyStageRecovers() {
     return state.all(RunningStage.class).stream()
         .anyMatch(stage ->
-            !stage.suspended() && stage.rewinds().getLast().epoch() < state.epoch().number());
+            !stage.suspended()
+                && !stage.plan().runsAsTasks()
+                && stage.rewinds().getLast().epoch() < state.epoch().number());
   }
 
   private void handOverIfSick(long now) {

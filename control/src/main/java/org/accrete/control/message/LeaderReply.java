@@ -25,6 +25,7 @@ import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.time.WorkPhases;
 import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassTask;
+import org.accrete.runtime.port.RunDirectory;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
@@ -98,8 +99,18 @@ public sealed interface LeaderReply {
   record BlockVerdict(
       Optional<Refused> refusal, boolean surplus, boolean mayGoOn, long highestTicket) {}
 
-  /** The tasks that a node is to begin, and those that it is to give up. */
-  record PassTasks(List<DealtTask> start, List<PassTask> cancel) implements LeaderReply {}
+  /**
+   * The tasks that a node is to begin, and those that it is to give up.
+   *
+   * @param unknown the tasks whose runs it holds, and whose summaries it is to send
+   * @param directories those of which it lacks the latest version
+   */
+  record PassTasks(
+      List<DealtTask> start,
+      List<PassTask> cancel,
+      List<PassTask> unknown,
+      List<RunDirectory> directories)
+      implements LeaderReply {}
 
   record Load(LoadStatus status) implements LeaderReply {}
 

@@ -43,7 +43,7 @@ final class InputHolders {
   }
 
   static boolean hasStagedBlocks(PassEntry pass, Catalogue state) {
-    return state.get(LoadEntry.class, pass.load()).isStaged();
+    return !pass.isOfStage() && state.get(LoadEntry.class, pass.load()).isStaged();
   }
 
   /** By ordinal, the nodes that have each staged block, live or not. A newer holder goes first. */

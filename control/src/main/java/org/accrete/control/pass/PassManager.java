@@ -2,7 +2,6 @@ package org.accrete.control.pass;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.MadePart;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.PassEntry;
+import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -29,6 +29,7 @@ import org.accrete.core.table.Statistics;
 import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
+import org.accrete.runtime.port.RunDirectory;
 
 /**
  * Takes passes from their start to a whole table.
@@ -57,6 +58,7 @@ public final class PassManager {
   private final ReplicaTracker replicaTracker;
   private final TaskDealer dealer;
   private final StagedBlocks staged;
+  private final StagePasses stages;
   private final long taskValues;
   private final Map<Long, TaskBoard> boards = new TreeMap<>();
   private final Set<Long> heldBack = new HashSet<>();
@@ -80,6 +82,7 @@ public final class PassManager {
     this.replicaTracker = replicaTracker;
     dealer = new TaskDealer(state, smallTaskRows);
     staged = new StagedBlocks(workingState);
+    stages = new StagePasses(workingState, dealer, this::board, this::slicesFor);
     roomAtMillis = workingState.millis();
   }
 
@@ -92,10 +95,21 @@ public final class PassManager {
     return staged;
   }
 
+  public StagePasses stages() {
+    return stages;
+  }
+
+  /** Deletes the passes of a stage that is about to end. */
+  public void end(RunningStage stage) {
+    state.all(PassEntry.class).stream()
+        .filter(pass -> pass.isOfStage() && pass.load() == stage.id())
+        .forEach(this::end);
+  }
+
   /** Deletes the pass, and with it its table unless a data set has taken that. */
   public void end(PassEntry pass) {
     state.all(MadePart.class, pass.table()).forEach(workingState::remove);
-    staged.forget(pass.inputs().getFirst());
+    pass.inputs().stream().findFirst().ifPresent(staged::forget);
     workingState.remove(pass);
     boards.remove(pass.table());
     heldBack.remove(pass.table());
@@ -123,26 +137,71 @@ public final class PassManager {
     status.made().forEach(made -> record(node, made));
     status.failed().forEach(failed -> record(node, failed));
     staged.absent(status.absent(), node);
+    List<PassTask> unknown = new ArrayList<>();
+    List<RunDirectory> directories = new ArrayList<>();
+    for (StageBoard stage : stages.all()) {
+      Optional<PassStatus.OfStage> own =
+          status.stages().stream().filter(each -> each.stage() == stage.id).findAny();
+      if (own.isPresent()) {
+        stage.totals.note(node, own.get());
+        unknown.addAll(stage.heard(node, own.get().held(), own.get().summaries()));
+        stage.directoriesAfter(own.get().directories()).forEach(directories::add);
+      }
+    }
     Map<Long, List<PassStatus.Attempt>> wanted = new HashMap<>();
     List<PassTask> cancelled = new ArrayList<>();
     for (PassStatus.Attempt attempt : status.running()) {
-      if (isWanted(attempt.task())
-          && !heldBack.contains(attempt.task().table())
-          && !dealer.takesAway(node, board(find(attempt.task()).orElseThrow()), attempt, now)) {
+      if (wanting(attempt.task())
+          .filter(board -> !isHeldBack(board) && !dealer.takesAway(node, board, attempt, now))
+          .isPresent()) {
         wanted.computeIfAbsent(attempt.task().table(), _ -> new ArrayList<>()).add(attempt);
       } else {
         cancelled.add(attempt.task());
       }
     }
-    List<TaskBoard> running = running().stream().map(this::board).toList();
+    List<TaskBoard> running = runningBoards();
     running.forEach(board -> board.heard(node, wanted.getOrDefault(board.table, List.of()), now));
-    List<TaskBoard> open = running.stream().filter(each -> !heldBack.contains(each.table)).toList();
+    List<TaskBoard> open = running.stream().filter(this::mayDeal).toList();
     return new LeaderReply.PassTasks(
-        dealer.deal(node, open, now).stream().map(this::withSlices).toList(), cancelled);
+        dealer.deal(node, open, now).stream().map(this::withSlices).toList(),
+        cancelled,
+        unknown,
+        directories);
+  }
+
+  /** Those of rules come first, since the others may be waiting for them. */
+  private List<TaskBoard> runningBoards() {
+    return Stream.concat(
+            stages.all().stream().flatMap(stage -> stage.rules().stream()).map(pass -> pass.board),
+            running().stream().map(this::board))
+        .toList();
+  }
+
+  private boolean isHeldBack(TaskBoard board) {
+    return heldBack.contains(board.table)
+        || stages.having(board.table).filter(stages::isSuspended).isPresent();
+  }
+
+  private boolean mayDeal(TaskBoard board) {
+    return !board.isMade()
+        && !isHeldBack(board)
+        && stages.having(board.table).stream().allMatch(stage -> stage.mayDeal(board.table));
+  }
+
+  /** The board of the task's pass, if the task is still to be done. */
+  private Optional<TaskBoard> wanting(PassTask task) {
+    return find(task)
+        .map(this::board)
+        .or(() ->
+            stages
+                .having(task.table())
+                .flatMap(stage -> stage.rulesOf(task.table()))
+                .map(pass -> pass.board))
+        .filter(board -> board.isNext(task));
   }
 
   private DealtTask withSlices(PassTask task) {
-    boolean merges = task.slice() == find(task).orElseThrow().shape().slices();
+    boolean merges = find(task).filter(pass -> task.slice() == pass.shape().slices()).isPresent();
     return new DealtTask(task, merges ? partsSoFar(task) : List.of());
   }
 
@@ -179,15 +238,21 @@ public final class PassManager {
 
   private void record(NodeId node, PassStatus.Failed failed) {
     PassTask task = failed.task();
-    if (isWanted(task)) {
-      PassEntry pass = find(task).orElseThrow();
-      workingState.logAfterCommit(
-          "a part of load %d could not be made: %s".formatted(pass.load(), failed.reason()));
-      int failures = board(pass).failed(node, task.partition(), workingState.millis());
-      if (failures >= MOST_FAILURES_OF_A_TASK) {
-        workingState.put(pass.failed(failed.reason()));
-      }
-    }
+    wanting(task)
+        .ifPresent(board -> {
+          Optional<StageBoard> stage = stages.having(task.table());
+          workingState.logAfterCommit(
+              stage.isPresent()
+                  ? "a task of stage %d failed: %s".formatted(stage.get().id, failed.reason())
+                  : "a part of load %d could not be made: %s"
+                      .formatted(board.load, failed.reason()));
+          int failures = board.failed(node, task.partition(), workingState.millis());
+          if (stage.isPresent() && (failed.recurs() || failures >= MOST_FAILURES_OF_A_TASK)) {
+            stage.get().failure = Optional.of(failed.reason());
+          } else if (failures >= MOST_FAILURES_OF_A_TASK) {
+            find(task).ifPresent(pass -> workingState.put(pass.failed(failed.reason())));
+          }
+        });
   }
 
   private List<PassEntry> running() {
@@ -198,11 +263,19 @@ public final class PassManager {
     return boards.computeIfAbsent(
         pass.table(),
         table -> {
+          PassEntry.Shape shape = pass.shape();
           TaskBoard board =
               new TaskBoard(
-                  pass,
-                  pass.inputs().stream().flatMap(input -> state.parts(input).stream()).toList(),
-                  workingState.millis());
+                  table, pass.load(), shape.partitions(), shape.tasksEach(), workingState.millis());
+          board.usesColdReplicas = () -> state.isIrreplaceable(table);
+          if (!pass.isOfStage()) {
+            List<Part> inputs =
+                pass.inputs().stream().flatMap(input -> state.parts(input).stream()).toList();
+            board.setInput(
+                inputs.stream().mapToLong(Part::rows).sum(),
+                shape.types().size(),
+                inputs.stream().mapToLong(Part::bytes).sum());
+          }
           state
               .all(MadePart.class, table)
               .forEach(part -> board.setTasksDone(part.partition(), part.tasks()));
@@ -212,19 +285,26 @@ public final class PassManager {
 
   public void step() {
     long now = workingState.millis();
-    if (state.count(PassEntry.class) == 0) {
+    if (state.count(PassEntry.class) == 0 && stages.all().isEmpty()) {
       roomAtMillis = now;
       return;
     }
-    for (PassEntry pass : running()) {
-      if (board(pass).made.cardinality() == pass.shape().partitions()) {
+    for (PassEntry pass : state.all(PassEntry.class)) {
+      if (pass.isOfStage() && stages.having(pass.table()).isEmpty()) {
+        end(pass);
+      } else if (!pass.isOfStage() && pass.isRunning() && board(pass).isMade()) {
         describe(pass);
       }
     }
+    stages.step();
     if (now >= reviewAtMillis) {
       reviewAtMillis = now + REVIEW_MILLIS;
-      running().forEach(pass -> board(pass).reviewPace());
+      for (TaskBoard board : runningBoards()) {
+        board.reviewPace();
+        stages.having(board.table).ifPresent(stage -> stage.shun(lagging(board, now)));
+      }
       forgetLostParts();
+      stages.review();
       listMadeParts(now);
       failIfDisksAreFull(now);
       running().stream()
@@ -252,8 +332,7 @@ public final class PassManager {
   }
 
   private List<Part> partsOf(PassEntry pass) {
-    return state.all(MadePart.class, pass.table()).stream()
-        .sorted(Comparator.comparingInt(MadePart::partition))
+    return MadePart.inOrder(state.all(MadePart.class, pass.table())).stream()
         .flatMap(made -> made.parts().stream())
         .toList();
   }

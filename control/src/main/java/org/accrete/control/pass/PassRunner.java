@@ -1,6 +1,8 @@
 package org.accrete.control.pass;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -11,6 +13,8 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.HeldBlocks;
 import org.accrete.control.state.PassEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.StageOrders;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -19,6 +23,8 @@ import org.accrete.runtime.pass.PassContext;
 import org.accrete.runtime.pass.PassEngine;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.port.TaskSummary;
+import org.accrete.runtime.port.TaskedStage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +40,7 @@ public final class PassRunner {
   private final Scheduler clock;
   private final PassEngine engine;
   private List<PassEntry> running = List.of();
+  private List<RunningStage> stages = List.of();
   private List<HeldBlocks> held = List.of();
   private @Nullable ClusterView view;
   private long reportNanos;
@@ -67,15 +74,40 @@ public final class PassRunner {
     List<PassEntry> passes =
         state.all(PassEntry.class).stream().filter(PassEntry::isRunning).toList();
     List<HeldBlocks> blocks = passes.isEmpty() ? List.of() : state.all(HeldBlocks.class);
-    boolean changed = !passes.equals(running);
-    if (changed || !blocks.equals(held) || (!passes.isEmpty() && state.view() != view)) {
+    List<RunningStage> tasked = StagePasses.of(state);
+    boolean changed = !passes.equals(running) || !tasked.equals(stages);
+    if (changed || !blocks.equals(held) || (!isIdle() && state.view() != view)) {
       hasNews |= changed;
       running = passes;
+      stages = tasked;
       held = blocks;
       view = state.view();
       reportNanos = reportMillis(view.live().size()) * 1_000_000;
-      engine.update(passes.stream().map(pass -> order(pass, state)).toList());
+      engine.update(
+          passes.stream()
+              .filter(pass -> !pass.isOfStage())
+              .map(pass -> order(pass, state))
+              .toList(),
+          tasked.stream().map(stage -> order(stage, state)).toList());
     }
+  }
+
+  private boolean isIdle() {
+    return running.isEmpty() && stages.isEmpty();
+  }
+
+  private TaskedStage order(RunningStage stage, Catalogue state) {
+    Map<Integer, TaskedStage.Making> makings = new TreeMap<>();
+    running.stream()
+        .filter(pass -> pass.isOfStage() && pass.load() == stage.id())
+        .forEach(pass ->
+            makings.put(
+                (int) (pass.table() - stage.id()),
+                new TaskedStage.Making(pass.shape().slices(), pass.sampleBytes())));
+    return new TaskedStage(
+        StageOrders.of(state, stage, stage.id(), List.of()),
+        state.view().placement().size(),
+        makings);
   }
 
   private static PassOrder order(PassEntry pass, Catalogue state) {
@@ -90,11 +122,12 @@ public final class PassRunner {
         shape.slices(),
         InputHolders.of(pass, state),
         pass.excluded(),
-        pass.sampleBytes());
+        pass.sampleBytes(),
+        false);
   }
 
   public void step() {
-    if (running.isEmpty()) {
+    if (isIdle()) {
       return;
     }
     long now = clock.nanos();
@@ -123,6 +156,15 @@ public final class PassRunner {
                   reported.failed().stream().map(PassStatus.Failed::task))
               .toList());
       engine.cancel(tasks.cancel());
+      engine.setTold(
+          reported.stages().stream()
+              .flatMap(stage -> stage.summaries().stream())
+              .map(TaskSummary::task)
+              .toList(),
+          true);
+      engine.setTold(tasks.unknown(), false);
+      hasNews |= !tasks.unknown().isEmpty();
+      engine.learn(tasks.directories());
       engine.start(tasks.start());
     }
   }

@@ -9,11 +9,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.DoubleStream;
-import org.accrete.control.state.PassEntry;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.table.Part;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
 import org.accrete.runtime.port.PassTask;
@@ -34,12 +34,18 @@ final class TaskBoard {
   /** A node does not try a task again at once. */
   private static final long RETRY_MILLIS = 2_000;
 
+  /** A longer gap between two reports is a pause. */
+  private static final long LONGEST_GAP_MILLIS = 4_000;
+
   /** One node's attempt at one task. */
   static final class Attempt {
     final long beganMillis;
     PassStatus.Attempt status;
     long stepBeganMillis;
     long heardMillis;
+
+    /** For how long it has been seen at work, without waits and long silences. */
+    long workMillis;
 
     /** For how long it will have pulled and written, at its pace so far. */
     double makingMillis() {
@@ -61,13 +67,22 @@ final class TaskBoard {
   private record Failure(NodeId node, long atMillis) {}
 
   final long table;
-  final long load;
-  final long inputRows;
 
-  /** What the inputs take unpacked, with their symbols. */
-  final long inputBytes;
+  /** Attempts that have the same are limited together, and share a node fairly with others. */
+  final long load;
 
   final int partitions;
+  long inputRows;
+
+  /** What the inputs take unpacked, with their symbols. */
+  long inputBytes;
+
+  /** Whether a partition's cold replicas may run its tasks too. */
+  BooleanSupplier usesColdReplicas = () -> false;
+
+  /** For a pass that leaves runs, the nodes that have each partition's. */
+  final Map<Integer, Set<NodeId>> runHolders = new HashMap<>();
+
   final long seenMillis;
 
   /** The partitions whose tasks are all done. */
@@ -89,18 +104,27 @@ final class TaskBoard {
   private final Map<NodeId, Long> heardAtMillis = new HashMap<>();
   private long finished;
   private long finishedMillis;
+  private long finishedWorkMillis;
 
-  TaskBoard(PassEntry pass, List<Part> inputs, long nowMillis) {
-    table = pass.table();
-    load = pass.load();
-    inputRows = inputs.stream().mapToLong(Part::rows).sum();
-    inputBytes =
-        inputRows * pass.shape().types().size() * Long.BYTES
-            + inputs.stream().mapToLong(Part::bytes).sum();
-    partitions = pass.shape().partitions();
-    tasksEach = pass.shape().tasksEach();
+  /** Its tasks count as large until it is told the {@linkplain #setInput size of its input}. */
+  TaskBoard(long table, long load, int partitions, int tasksEach, long nowMillis) {
+    this.table = table;
+    this.load = load;
+    this.partitions = partitions;
+    this.tasksEach = tasksEach;
+    inputRows = Long.MAX_VALUE;
+    inputBytes = Long.MAX_VALUE;
     tasksDone = new int[partitions];
     seenMillis = nowMillis;
+  }
+
+  void setInput(long rows, int columns, long packedBytes) {
+    inputRows = rows;
+    inputBytes = rows * columns * Long.BYTES + packedBytes;
+  }
+
+  boolean isMade() {
+    return made.cardinality() == partitions;
   }
 
   /** The next task of a partition that is not made yet. */
@@ -115,6 +139,11 @@ final class TaskBoard {
   void setTasksDone(int partition, int tasks) {
     tasksDone[partition] = tasks;
     made.set(partition, tasks == tasksEach);
+  }
+
+  /** The partition has no rows, and so needs no task. */
+  void skip(int partition) {
+    setTasksDone(partition, tasksEach);
   }
 
   /** Whether the node has asked for this pass's tasks yet. */
@@ -153,15 +182,26 @@ final class TaskBoard {
           before.getOrDefault(status.task().partition(), new Attempt(status, nowMillis));
       if (status.step() == Step.COPYING && attempt.status.step() != Step.COPYING) {
         attempt.stepBeganMillis = nowMillis;
-        makingMillis.add(nowMillis - attempt.beganMillis);
-        if (makingMillis.size() > MAKINGS_REMEMBERED) {
-          makingMillis.remove();
-        }
+        noteMaking(nowMillis - attempt.beganMillis);
       }
+      attempt.workMillis +=
+          attempt.isMaking() ? Math.min(nowMillis - attempt.heardMillis, LONGEST_GAP_MILLIS) : 0;
       attempt.status = status;
       attempt.heardMillis = nowMillis;
       add(node, attempt);
     }
+  }
+
+  private void noteMaking(long millis) {
+    makingMillis.add(millis);
+    if (makingMillis.size() > MAKINGS_REMEMBERED) {
+      makingMillis.remove();
+    }
+  }
+
+  /** The mean of the tasks that have been seen to finish, or 0. */
+  long finishedWorkMillis() {
+    return finishedWorkMillis / Math.max(1, finished);
   }
 
   void add(NodeId node, Attempt attempt) {
@@ -175,6 +215,10 @@ final class TaskBoard {
         .ifPresent(attempt -> {
           finished++;
           finishedMillis += nowMillis - attempt.beganMillis;
+          finishedWorkMillis += attempt.workMillis;
+          if (attempt.isMaking() && runHolders.containsKey(partition)) {
+            noteMaking(nowMillis - attempt.beganMillis);
+          }
         });
     // The other attempts at it say nothing of the partition's next task.
     attemptsAt(partition)

@@ -98,7 +98,7 @@ final class TaskDealer {
   }
 
   private List<NodeId> makers(ReplicaSet replicas, TaskBoard board) {
-    return state.isIrreplaceable(board.table) ? replicas.allHolders() : replicas.holders();
+    return board.usesColdReplicas.getAsBoolean() ? replicas.allHolders() : replicas.holders();
   }
 
   /** Chooses the node's next tasks among these passes', and notes them on their boards. */
@@ -107,7 +107,7 @@ final class TaskDealer {
     List<PassTask> dealt = new ArrayList<>();
     Optional<Member> member = state.view().findLive(node);
     if (member.isPresent()) {
-      int places = Math.max(FEWEST_PLACES, member.get().identity().workers());
+      int places = places(member.get());
       for (Size size : Size.values()) {
         deal(
             node,
@@ -118,6 +118,10 @@ final class TaskDealer {
       }
     }
     return dealt;
+  }
+
+  static int places(Member member) {
+    return Math.max(FEWEST_PLACES, member.identity().workers());
   }
 
   private Size sizeOfTasks(TaskBoard board) {
@@ -174,6 +178,8 @@ final class TaskDealer {
         heldByNode.getOrDefault(node, List.of()).stream()
             .filter(each -> makers(each, board).contains(node))
             .filter(each -> !board.made.get(each.partition()))
+            .filter(
+                each -> !board.runHolders.getOrDefault(each.partition(), Set.of()).contains(node))
             .filter(each -> !board.attemptsOf(node).containsKey(each.partition()))
             .filter(each -> !board.hasJustFailed(node, each.partition(), nowMillis))
             .filter(each -> !isSlow(node, nowMillis) || !hasBetterMaker(each, board, nowMillis))
@@ -221,7 +227,7 @@ final class TaskDealer {
         && state.view().findLive(node).filter(member -> !member.isRelieved()).isPresent();
   }
 
-  private long silenceMillis() {
+  long silenceMillis() {
     return MISSED_REPORTS * PassRunner.reportMillis(state.view().live().size());
   }
 

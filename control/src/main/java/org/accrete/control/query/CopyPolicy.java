@@ -58,7 +58,10 @@ final class CopyPolicy {
     this.replicaTracker = replicaTracker;
   }
 
-  /** Only a stage without recursion can be run again for some partitions alone. */
+  /**
+   * Only a stage without recursion can be run again for some partitions alone. A task counts only
+   * once its part has been copied.
+   */
   void started(ActiveQuery run, RunningStage stage) {
     markAnswers(run, stage);
     StagePlan plan = stage.plan();
@@ -75,6 +78,7 @@ final class CopyPolicy {
     if (!tables.isEmpty()
         && plan.hasUniqueFixpoint()
         && !plan.recursive()
+        && !plan.runsAsTasks()
         && !makesStoredRelations(run, stage)
         && ServiceClass.scannedRows(plan) > Math.min(FEW_ROWS, context.thresholds().largeRows())
         && state.bytesOf(stage) < 4 * WorkingState.SMALL_BYTES

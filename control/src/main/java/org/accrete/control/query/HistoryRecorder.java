@@ -233,7 +233,7 @@ final class HistoryRecorder {
     if (sealed && run.abandonedStage.stream().allMatch(lost -> lost.isRedoneBy(stage.plan()))) {
       recovered(run);
     }
-    if (sealed) {
+    if (sealed && stage.rewinds().getLast().epoch() == state.epoch().number()) {
       progress(stage).ifPresent(seen -> run.scanCounts.observeSealed(run, stage, seen.pipelines()));
     }
     workingState.put(including(run, stage, sealed, false));

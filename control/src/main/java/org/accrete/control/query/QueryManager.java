@@ -29,6 +29,7 @@ import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.Page;
+import org.accrete.control.pass.PassManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
@@ -66,6 +67,7 @@ public final class QueryManager implements ClusteringQueries {
   private final LostTableHandler lostTables;
   private final CopyPolicy copyPolicy;
   private final PartRebuilder rebuilder;
+  private final TaskedStages taskedStages;
   private final SnapshotManager snapshots;
   private final StatusReporter statusReporter;
   private final SubmissionBudget budget;
@@ -80,7 +82,8 @@ public final class QueryManager implements ClusteringQueries {
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
-      DatasetManager datasets) {
+      DatasetManager datasets,
+      PassManager passes) {
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -110,6 +113,7 @@ public final class QueryManager implements ClusteringQueries {
     intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
     rebuilder = new PartRebuilder(workingState, replicaTracker, historyRecorder, queryScheduler);
+    taskedStages = new TaskedStages(state, passes, stages, queryScheduler);
     snapshots = new SnapshotManager(workingState, replicaTracker, stages, queryScheduler);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
     refreshes =
@@ -122,6 +126,7 @@ public final class QueryManager implements ClusteringQueries {
   }
 
   public void step() {
+    taskedStages.step();
     lostTables.step(queryScheduler.all());
     queryScheduler.step();
     recipeLookups.step();

@@ -179,7 +179,8 @@ final class SnapshotManager {
         }
       }
     }
-    if (!hasOutputs) {
+    // Tasks have no rows to show until their parts are made.
+    if (!hasOutputs || stage.plan().runsAsTasks()) {
       return Optional.empty();
     }
     long firstTable = workingState.issueTables(stage.plan().stores().size());

@@ -28,6 +28,7 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Statistics;
+import org.accrete.runtime.pass.PassGraph;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageOrder;
@@ -124,12 +125,39 @@ final class StageLifecycle {
         work.without((name, _) -> next.unneededTables().contains(name))
             .withCached(cachedTablesOf(next, planned))
             .withFirstOwners(firstOwners));
-    StagePlan plan = next.stage();
-    long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
+    StagePlan plan = TaskedStages.choose(next.stage(), planned.thresholds());
+    begin(
+        run,
+        plan,
+        QueryLimitPolicy.quotaBytes(run.submission, plan, state),
+        afterFault,
+        firstOwners);
+  }
+
+  /** Gives up a stage that runs as tasks, and runs its plan as any other is. */
+  void restartOnExchange(ActiveQuery run, RunningStage stage, String reason) {
+    long bytes = run.stageBytes;
+    abandon(run, "it begins again without tasks, since " + reason);
+    run.stageBytes = bytes;
+    begin(
+        run,
+        stage.plan().withRecovery(StagePlan.Recovery.RECOMPUTE),
+        stage.quotaBytes(),
+        !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty(),
+        stage.firstOwners());
+  }
+
+  private void begin(
+      ActiveQuery run,
+      StagePlan plan,
+      long quotaBytes,
+      boolean afterFault,
+      List<Integer> firstOwners) {
+    int tables = plan.runsAsTasks() ? new PassGraph(plan).scan() + 1 : plan.stores().size();
     RunningStage stage =
         new RunningStage(
             run.id(),
-            workingState.issueTables(plan.stores().size()),
+            workingState.issueTables(tables),
             run.analyst(),
             withoutSamples(plan),
             quotaBytes,

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.Comparator;
 import java.util.List;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
@@ -25,6 +26,11 @@ public record MadePart(
   @Override
   public EntryKey key() {
     return keyOf(table, partition);
+  }
+
+  /** In the order of their partitions. */
+  public static List<MadePart> inOrder(List<MadePart> made) {
+    return made.stream().sorted(Comparator.comparingInt(MadePart::partition)).toList();
   }
 
   public static EntryKey keyOf(long table, int partition) {

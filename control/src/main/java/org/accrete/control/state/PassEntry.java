@@ -11,8 +11,9 @@ import org.accrete.core.wire.Tag;
  * The making of one table from the rows of others, a partition at a time. The table is open for as
  * long as this entry lasts.
  *
- * @param load the one that it is for
- * @param inputs a load's blocks, and then any segments that lose the {@code excluded} rows
+ * @param load the one that it is for, or else the stage
+ * @param inputs a load's blocks, and then any segments that lose the {@code excluded} rows. A
+ *     stage's pass has none, since it reads the runs of that stage's tasks
  * @param sampleBytes what the table's sample may take
  * @param made whether every partition's last task is done
  * @param failure why it has been given up, if it has
@@ -41,6 +42,10 @@ public record PassEntry(
     public int tasksEach() {
       return slices == 1 ? 1 : slices + 1;
     }
+  }
+
+  public boolean isOfStage() {
+    return inputs.isEmpty();
   }
 
   public boolean isRunning() {

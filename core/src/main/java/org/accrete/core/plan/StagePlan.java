@@ -34,7 +34,9 @@ public record StagePlan(
     RECOMPUTE,
 
     /** It is checkpointed from the start. */
-    CHECKPOINT
+    CHECKPOINT,
+    /** It has no recursion and runs as passes, of which only the lost node's tasks are repeated. */
+    REPEAT_TASKS
   }
 
   public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
@@ -90,6 +92,10 @@ public record StagePlan(
         .flatMap(each -> each.source().relabelling().stream())
         .distinct()
         .toList();
+  }
+
+  public boolean runsAsTasks() {
+    return recovery == Recovery.REPEAT_TASKS;
   }
 
   public boolean recursive() {

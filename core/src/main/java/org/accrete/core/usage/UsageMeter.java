@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 public final class UsageMeter {
   private static final class Account {
     final AtomicLong workedNanos = new AtomicLong();
+    final AtomicLong busyNanos = new AtomicLong();
     ResourceUsage charged = ResourceUsage.NONE;
     long weight;
   }
@@ -68,7 +69,14 @@ public final class UsageMeter {
     Account account = accounts.get(id);
     if (account != null) {
       account.workedNanos.addAndGet(nanos);
+      account.busyNanos.addAndGet(nanos);
     }
+  }
+
+  /** All the time that has been {@linkplain #worked worked} on a stage or a load. */
+  public long busyNanos(long id) {
+    Account account = accounts.get(id);
+    return account == null ? 0 : account.busyNanos.get();
   }
 
   /** What a stage or a load has cost this node up to now. */

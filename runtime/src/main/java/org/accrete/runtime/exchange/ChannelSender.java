@@ -2,6 +2,7 @@ package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
 import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Route;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -16,6 +17,18 @@ import org.jspecify.annotations.Nullable;
  * <p>All partitions share one buffer, which is filled in order and stays in the processor's cache.
  */
 final class ChannelSender implements AutoCloseable {
+  /** Takes consecutive rows that are all for one partition. */
+  interface Batches {
+    void write(
+        int partition,
+        int number,
+        Channel channel,
+        int generation,
+        long[][] rows,
+        int first,
+        int count);
+  }
+
   /** The least and the most that the buffer holds, in vectors, however many partitions exist. */
   private static final int LEAST_VECTORS = 16;
 
@@ -29,7 +42,7 @@ final class ChannelSender implements AutoCloseable {
 
   private final int number;
   private final Channel channel;
-  private final FrameWriter frameWriter;
+  private final Batches batches;
   private final Partitioner partitioner;
   private final @Nullable SenderCombiner combiner;
   private final SentRange sentRange = new SentRange();
@@ -55,21 +68,22 @@ final class ChannelSender implements AutoCloseable {
   ChannelSender(
       int number,
       Channel channel,
-      FrameWriter frameWriter,
+      Batches batches,
+      SymbolDictionary symbols,
       int partitions,
       long mostRows,
       RuntimeLimits limits,
       Memory memory) {
     this.number = number;
     this.channel = channel;
-    this.frameWriter = frameWriter;
+    this.batches = batches;
     vectorRows = limits.vectorRows();
     partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     combiner =
         channel.route() instanceof Route.Anywhere
             ? null
-            : new SenderCombiner(channel, frameWriter.symbols, limits, memory);
+            : new SenderCombiner(channel, symbols, limits, memory);
     runs =
         channel
             .ranking()
@@ -83,7 +97,7 @@ final class ChannelSender implements AutoCloseable {
                     channel.types(),
                     window,
                     mostRows / BUFFERED_PER_HELD,
-                    new ScratchBuffers(memory, frameWriter.symbols, vectorRows)))
+                    new ScratchBuffers(memory, symbols, vectorRows)))
             .orElse(null);
     int vectors = Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
     capacity = Math.clamp(mostRows, vectorRows, vectorRows * vectors);
@@ -253,7 +267,7 @@ final class ChannelSender implements AutoCloseable {
     for (int partition = 0, start = 0; start < size; partition++) {
       while (start < ends[partition]) {
         int count = Math.min(vectorRows, ends[partition] - start);
-        frameWriter.writeBatch(partition, number, channel, generation, buffer, start, count);
+        batches.write(partition, number, channel, generation, buffer, start, count);
         start += count;
       }
     }

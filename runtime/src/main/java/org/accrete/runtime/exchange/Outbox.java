@@ -108,6 +108,7 @@ public final class Outbox implements RowSender, AutoCloseable {
   }
 
   /** The generation in which this worker now fires. */
+  @Override
   public int generation() {
     return generation;
   }
@@ -120,6 +121,7 @@ public final class Outbox implements RowSender, AutoCloseable {
    * Says whether the rows to come are already in the stores of all partitions but those that this
    * epoch's rewind found behind. Rows that would lead further still go everywhere.
    */
+  @Override
   public void restrictToRestored(boolean toThoseBehind) {
     onlyForRestored = toThoseBehind;
   }
@@ -187,7 +189,8 @@ public final class Outbox implements RowSender, AutoCloseable {
           new ChannelSender(
               channel,
               channels.get(channel),
-              frameWriter,
+              frameWriter::writeBatch,
+              frameWriter.symbols,
               partitions,
               mostBufferedRows,
               limits,

@@ -33,6 +33,7 @@ public final class RunPublisher implements AutoCloseable {
   private Statistics statistics = Statistics.EMPTY;
   private @Nullable Open open;
   private long rowsInRun;
+  private boolean ordered = true;
 
   /** {@code mergedFrom} is as in {@link PartDraft#publish}. */
   public RunPublisher(
@@ -52,6 +53,11 @@ public final class RunPublisher implements AutoCloseable {
     this.mergedFrom = mergedFrom;
   }
 
+  /** For rows in another order than the schema's, which it keeps. */
+  public void keepOrder() {
+    ordered = false;
+  }
+
   /** Writes at most so many of the cursor's rows, and says how many. That is 0 only at the end. */
   public int write(RowCursor rows, int most) {
     if (rowsInRun == context.limits().runRows()) {
@@ -65,7 +71,12 @@ public final class RunPublisher implements AutoCloseable {
   private void add(long[][] columns, int count) {
     if (open == null) {
       PartDraft draft = storage.newDraft();
-      open = new Open(draft, new RunWriter(schema, context, draft::append));
+      open =
+          new Open(
+              draft,
+              ordered
+                  ? new RunWriter(schema, context, draft::append)
+                  : RunWriter.unordered(schema.types(), context, draft::append));
     }
     open.writer.add(columns, count);
     rowsInRun += count;

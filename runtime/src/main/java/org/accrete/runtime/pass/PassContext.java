@@ -3,6 +3,7 @@ package org.accrete.runtime.pass;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -39,6 +40,22 @@ public record PassContext(
     UsageMeter meter,
     TimeMeter time) {
 
+  private static final System.Logger LOG = System.getLogger(PassContext.class.getName());
+
+  /** A file that this node should have is not here. */
+  static final class Absent extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Absent() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Fails with {@link Absent} unless this node has the file. */
+  CompletableFuture<MemorySegment> bytesOf(Part file) {
+    return storage.openLocal(file).thenApply(bytes -> bytes.orElseThrow(Absent::new));
+  }
+
   RunLimits runLimits() {
     return RunLimits.forVectorsOf(limits.vectorRows());
   }
@@ -64,6 +81,14 @@ public record PassContext(
     } catch (InternalError unreadable) {
       // How the JVM reports that a mapped file was cut short or could not be read.
       failed.accept(new CorruptSpill("could not be read"));
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError unforeseen) {
+      if (!pass.ofRuns()) {
+        throw unforeseen;
+      }
+      // Whatever an analyst's rules cause must leave the node and its other work alone.
+      LOG.log(
+          System.Logger.Level.ERROR, "a task of stage " + pass.account() + " failed", unforeseen);
+      failed.accept(new LimitExceeded("a task met " + unforeseen));
     } finally {
       meter.worked(pass.account(), scheduler.nanos() - startNanos);
     }

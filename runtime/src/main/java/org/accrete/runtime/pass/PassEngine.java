@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -16,6 +17,8 @@ import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
+import org.accrete.runtime.port.RunDirectory;
+import org.accrete.runtime.port.TaskedStage;
 
 /**
  * One node's share of the running passes: it serves the inputs that it has, and runs the attempts
@@ -33,11 +36,11 @@ public final class PassEngine {
 
   private final PassContext context;
   private final Chores chores;
-  private final Runnable onNews;
-  private final AtomicLong requestIds = new AtomicLong();
+  private final TaskAttempt.Workshop workshop;
+  private final Map<Long, StageRuns> stages = new TreeMap<>();
   private final Map<Long, PassOrder> passes = new TreeMap<>();
   private final Map<Long, RangeSource> sources = new TreeMap<>();
-  private final Map<PassTask, PartMaker> makers = new LinkedHashMap<>();
+  private final Map<PassTask, TaskAttempt> makers = new LinkedHashMap<>();
 
   /** Requests for passes that this node has yet to hear of. */
   private final Deque<Early> early = new ArrayDeque<>();
@@ -45,14 +48,23 @@ public final class PassEngine {
   /** {@code onNews} is run when the leader should hear the {@link #status} at once. */
   public PassEngine(PassContext context, Runnable onNews) {
     this.context = context;
-    this.onNews = onNews;
+
     chores = new Chores(context.scheduler(), context.workers());
+    workshop = new TaskAttempt.Workshop(context, chores, new AtomicLong()::incrementAndGet, onNews);
   }
 
-  /** Takes all the running passes. The work of any other ends. */
-  public synchronized void update(List<PassOrder> orders) {
+  /** Takes the passes of loads, and the stages that run as tasks. The work of any other ends. */
+  public synchronized void update(List<PassOrder> ofLoads, List<TaskedStage> tasked) {
+    stages.keySet().retainAll(tasked.stream().map(stage -> stage.order().id()).toList());
+    for (TaskedStage stage : tasked) {
+      stages
+          .computeIfAbsent(
+              stage.order().id(), _ -> new StageRuns(context, stage, workshop.onNews()))
+          .update(stage);
+    }
     passes.clear();
-    orders.forEach(order -> passes.put(order.table(), order));
+    stages.values().forEach(this::listPasses);
+    ofLoads.forEach(order -> passes.put(order.table(), order));
     sources.forEach((table, source) -> {
       if (!passes.containsKey(table)) {
         source.end();
@@ -66,23 +78,64 @@ public final class PassEngine {
     tick();
   }
 
+  private void listPasses(StageRuns stage) {
+    stage.passes().forEach(order -> passes.put(order.table(), order));
+  }
+
+  private Optional<StageRuns> stageOf(long table) {
+    return stages.values().stream().filter(stage -> stage.has(table)).findAny();
+  }
+
+  /** Takes the leader's word on where runs are. */
+  public synchronized void learn(List<RunDirectory> directories) {
+    for (RunDirectory directory : directories) {
+      stageOf(directory.table())
+          .ifPresent(stage -> {
+            stage.learn(directory);
+            listPasses(stage);
+          });
+    }
+    if (!directories.isEmpty()) {
+      tick();
+    }
+  }
+
+  /** Notes whether the leader has the summaries of these tasks. If not, it is told them again. */
+  public synchronized void setTold(List<PassTask> tasks, boolean told) {
+    tasks.forEach(task -> stageOf(task.table()).ifPresent(stage -> stage.setTold(task, told)));
+  }
+
   /** Begins attempts. A task of a pass that this node has yet to hear of is left out. */
   public synchronized void start(List<DealtTask> tasks) {
     for (DealtTask dealt : tasks) {
       PassTask task = dealt.task();
       PassOrder pass = passes.get(task.table());
-      if (pass != null && !makers.containsKey(task)) {
-        PartMaker maker =
-            new PartMaker(context, chores, pass, dealt, requestIds::incrementAndGet, onNews);
+      if (pass != null && !makers.containsKey(task) && !holds(task)) {
+        TaskAttempt maker = attempt(pass, dealt);
         makers.put(task, maker);
         maker.tick(pass);
       }
     }
   }
 
+  private TaskAttempt attempt(PassOrder pass, DealtTask dealt) {
+    StageRuns stage = stageOf(pass.table()).orElse(null);
+    if (stage == null) {
+      return new PartMaker(workshop, pass, dealt, Optional.empty());
+    }
+    int number = stage.passOf(pass.table());
+    return stage.graph.isStore(number)
+        ? new PartMaker(workshop, pass, dealt, Optional.of(stage.graph.store(number)))
+        : new RunMaker(workshop, pass, dealt.task(), stage);
+  }
+
+  private boolean holds(PassTask task) {
+    return stageOf(task.table()).filter(stage -> stage.holds(task)).isPresent();
+  }
+
   /** Ends attempts, or forgets how they ended. */
   public synchronized void cancel(List<PassTask> tasks) {
-    tasks.stream().map(makers::remove).filter(Objects::nonNull).forEach(PartMaker::cancel);
+    tasks.stream().map(makers::remove).filter(Objects::nonNull).forEach(TaskAttempt::cancel);
   }
 
   /** Must be called several times a second while passes run. */
@@ -92,17 +145,19 @@ public final class PassEngine {
         .storage()
         .stillMaking(
             makers.values().stream()
-                .filter(PartMaker::isAtWork)
+                .filter(TaskAttempt::isAtWork)
                 .map(maker -> maker.status().task().table())
                 .collect(Collectors.toSet()));
   }
 
   /** An attempt that has ended is told of until it is {@linkplain #cancel cancelled}. */
   public synchronized PassStatus status() {
+    List<PassStatus.OfStage> ofStages = stages.values().stream().map(StageRuns::status).toList();
+    ofStages.forEach(stage -> cancel(stage.held()));
     List<PassStatus.Attempt> running = new ArrayList<>();
     List<PassStatus.Made> made = new ArrayList<>();
     List<PassStatus.Failed> failed = new ArrayList<>();
-    for (PartMaker maker : makers.values()) {
+    for (TaskAttempt maker : makers.values()) {
       maker
           .made()
           .ifPresentOrElse(
@@ -113,14 +168,15 @@ public final class PassEngine {
         running,
         made,
         failed,
-        sources.values().stream().flatMap(source -> source.takeAbsent().stream()).toList());
+        sources.values().stream().flatMap(source -> source.takeAbsent().stream()).toList(),
+        ofStages);
   }
 
   /** Takes a frame of {@code Traffic.RANGES}. */
   public void receive(NodeId from, byte[] frame) {
     RangeMessage message = Codec.decode(RangeMessage.class, frame);
     synchronized (this) {
-      PartMaker maker = makers.get(message.task());
+      TaskAttempt maker = makers.get(message.task());
       if (message instanceof RangeMessage.Want want) {
         serve(from, want);
       } else if (maker != null) {
@@ -129,11 +185,18 @@ public final class PassEngine {
     }
   }
 
+  private RangeSource.Inputs inputsOf(PassOrder pass) {
+    return stageOf(pass.table())
+        .map(stage -> stage.inputsOf(stage.passOf(pass.table())))
+        .orElseGet(() -> new SurveyedInputs(context, chores, pass));
+  }
+
   private void serve(NodeId from, RangeMessage.Want want) {
     PassOrder pass = passes.get(want.task().table());
     if (pass != null) {
       sources
-          .computeIfAbsent(pass.table(), _ -> new RangeSource(context, chores, pass))
+          .computeIfAbsent(
+              pass.table(), _ -> new RangeSource(context, chores, pass, inputsOf(pass)))
           .wanted(from, want);
     } else {
       early.add(new Early(from, want));

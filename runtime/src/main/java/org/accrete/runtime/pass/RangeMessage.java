@@ -6,7 +6,7 @@ import org.accrete.runtime.port.PassTask;
 /**
  * What a maker and a source say to each other. Any of it may be lost, late or said again. An input
  * is named by its place in the pass's order. Its <i>range</i> is its rows for one partition, which
- * every holder numbers alike.
+ * every holder of one <i>edition</i> numbers alike. Only a task's run has several editions.
  */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface RangeMessage {
@@ -31,6 +31,7 @@ sealed interface RangeMessage {
    * The positions of a range from {@code from} up to {@code to}.
    *
    * @param rows how many of them belong in the table
+   * @param edition of the input. Positions in different editions have nothing to do with each other
    */
-  record Piece(int input, int from, int to, boolean last, int rows, int bytes) {}
+  record Piece(int input, int from, int to, boolean last, int rows, int bytes, long edition) {}
 }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: each position of each input's range is taken exactly once. A piece is taken only if
  * it begins where the last one of its input ended, whoever sent it and whatever it answers. So any
- * request may be lost, repeated or sent to another holder.
+ * request may be lost, repeated or sent to another holder. If that holder has another edition, the
+ * range is taken again from its start, and the rows that come twice merge.
  *
  * <p>Sources take turns in one window. One that is late leaves the window, so it holds up nothing
  * but its own rows, and has a bounded number of requests from each maker.
@@ -61,6 +62,7 @@ final class RangePull {
   private final LongSupplier requestIds;
   private final BiConsumer<NodeId, RangeMessage> sender;
   private final int[] positions;
+  private final long[] editions;
   private final BitSet complete = new BitSet();
 
   /** For each input, how many of its holders have been passed over. */
@@ -91,6 +93,7 @@ final class RangePull {
     this.requestIds = requestIds;
     this.sender = sender;
     positions = new int[pass.inputs().size()];
+    editions = new long[positions.length];
     turns = new byte[positions.length];
     assigned = new Source[positions.length];
     for (int input = 0; input < positions.length; input++) {
@@ -106,7 +109,8 @@ final class RangePull {
     PassOrder before = pass;
     pass = next;
     for (int input = 0; next != before && input < positions.length; input++) {
-      if (!holders(input).equals(before.inputs().get(input).holders())) {
+      if (!holders(input).equals(before.inputs().get(input).holders())
+          || !pass.needs(task, input)) {
         turns[input] = 0;
         assign(input);
       }
@@ -119,17 +123,24 @@ final class RangePull {
 
   /** Inputs that are begun count too, since a few long ones may all end together. */
   double done() {
-    double sum = completed;
-    for (int input = complete.nextClearBit(0);
-        input < positions.length;
-        input = complete.nextClearBit(input + 1)) {
-      sum += (double) positions[input] / Math.max(positions[input] + 1L, usualRows(input));
+    double sum = 0;
+    int needed = 0;
+    for (int input = 0; input < positions.length; input++) {
+      if (pass.needs(task, input)) {
+        needed++;
+        sum +=
+            complete.get(input)
+                ? 1
+                : (double) positions[input] / Math.max(positions[input] + 1L, usualRows(input));
+      }
     }
-    return sum / Math.max(1, positions.length);
+    return sum / Math.max(1, needed);
   }
 
   private long usualRows(int input) {
-    return pass.inputs().get(input).part().rows() / pass.partitions() / pass.slices();
+    return pass.inputs().get(input).part().rows()
+        / pass.partitions()
+        / (pass.ofRuns() ? 1 : pass.slices());
   }
 
   /** Whether it waits only for sources that are late, or for inputs that have no holder. */
@@ -149,6 +160,10 @@ final class RangePull {
 
   /** Says whether the piece is the next of its input. If so, the caller must keep its rows. */
   boolean take(RangeMessage.Piece piece) {
+    if (piece.edition() != editions[piece.input()]) {
+      editions[piece.input()] = piece.edition();
+      positions[piece.input()] = 0;
+    }
     if (complete.get(piece.input()) || piece.from() != positions[piece.input()]) {
       return false;
     }
@@ -233,6 +248,10 @@ final class RangePull {
   }
 
   private void assign(int input) {
+    if (!complete.get(input) && !pass.needs(task, input)) {
+      complete.set(input);
+      completed++;
+    }
     List<NodeId> holders = holders(input);
     if (complete.get(input) || holders.isEmpty()) {
       assigned[input] = null;

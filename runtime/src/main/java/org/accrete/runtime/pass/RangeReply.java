@@ -2,7 +2,9 @@ package org.accrete.runtime.pass;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
@@ -22,8 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class RangeReply implements AutoCloseable {
   private static final int USUAL_ROW_BYTES = 20;
 
-  /** Consecutive rows of a file. A range is one or two of these. */
+  /** Consecutive rows of a file. */
   record Stretch(Part file, MemorySegment bytes, int start, int length) {}
+
+  /** One partition's rows in one edition of an input. */
+  record Range(long edition, List<Stretch> stretches) {}
 
   private final PassContext context;
   private final PassOrder pass;
@@ -35,6 +40,7 @@ final class RangeReply implements AutoCloseable {
   private final long[][] vector;
   private final int[] chosen;
   private final @Nullable Partitioner ofHubs;
+  private final Map<Part, TableFile> files = new HashMap<>();
   private final ByteSink columns = new ByteSink();
   private final List<RangeMessage.Piece> pieces = new ArrayList<>();
   private final List<Integer> absent = new ArrayList<>();
@@ -57,7 +63,7 @@ final class RangeReply implements AutoCloseable {
     vector = new long[types.size()][vectorRows];
     chosen = new int[vectorRows];
     ofHubs =
-        pass.route() instanceof Route.Sliced
+        pass.route() instanceof Route.Sliced && !pass.ofRuns()
             ? new Partitioner(types, pass.route(), pass.partitions(), vectorRows)
             : null;
   }
@@ -73,23 +79,26 @@ final class RangeReply implements AutoCloseable {
   }
 
   /** Adds what fits of an input's range, from this position on. */
-  int add(int input, int from, List<Stretch> stretches) {
+  int add(int input, int from, Range range) {
+    List<Stretch> stretches = range.stretches();
     int length = stretches.stream().mapToInt(Stretch::length).sum();
     if (from >= length) {
-      pieces.add(new RangeMessage.Piece(input, from, from, true, 0, 0));
+      pieces.add(new RangeMessage.Piece(input, from, from, true, 0, 0, range.edition()));
     }
     int position = from;
     int first = 0;
     for (Stretch stretch : stretches) {
       int end = first + stretch.length();
       if (position < end && !isFull()) {
-        TableFile file = context.open(stretch.file(), stretch.bytes(), symbols.dictionary());
+        TableFile file =
+            files.computeIfAbsent(
+                stretch.file(), part -> context.open(part, stretch.bytes(), symbols.dictionary()));
         long rowBytes = Math.ceilDiv(stretch.file().bytes(), stretch.file().rows());
         int most = Math.clamp(mostBytes / rowBytes, 1, vectorRows);
         while (position < end && !isFull()) {
           int count =
               read(file, stretch.start() + position - first, Math.min(most, end - position));
-          encode(input, position, count, position + count == length);
+          encode(input, range.edition(), position, count, position + count == length);
           position += count;
         }
       }
@@ -117,7 +126,7 @@ final class RangeReply implements AutoCloseable {
     return taken;
   }
 
-  private void encode(int input, int position, int count, boolean last) {
+  private void encode(int input, long edition, int position, int count, boolean last) {
     int rows = pass.inputs().get(input).filtered() ? withoutExcluded(count) : count;
     rows = withoutStrays(rows);
     // An earlier piece may have failed half way.
@@ -127,7 +136,7 @@ final class RangeReply implements AutoCloseable {
     }
     pieces.add(
         new RangeMessage.Piece(
-            input, position, position + count, last, rows, columns.size() - pieceBytes));
+            input, position, position + count, last, rows, columns.size() - pieceBytes, edition));
     pieceBytes = columns.size();
     readRows += count;
   }

@@ -1,15 +1,9 @@
 package org.accrete.runtime.pass;
 
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.accrete.core.env.FutureLists;
@@ -20,18 +14,21 @@ import org.accrete.core.table.Part;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassTask;
 
-/**
- * This node as a source of one pass: it answers makers from the inputs on its disk. An input is
- * surveyed when it is first asked for. Safe for any thread.
- */
+/** This node as a source of one pass: it answers makers from its disk. Safe for any thread. */
 final class RangeSource {
-  /** A file that this node should have is not here. */
-  private static final class Absent extends RuntimeException {
-    private static final long serialVersionUID = 1L;
+  /** Finds the ranges in this node's inputs of the pass. Safe for any thread. */
+  interface Inputs {
+    CompletableFuture<RangeReply.Range> open(int input, PassTask task);
 
-    Absent() {
-      super(null, null, false, false);
+    /** The input could not be served. It {@code isLost} if its file is missing or damaged. */
+    void failed(int input, boolean isLost);
+
+    /** The inputs that have been found missing since the last call. */
+    default List<Part> takeAbsent() {
+      return List.of();
     }
+
+    default void end() {}
   }
 
   private record Asker(NodeId node, PassTask task, int firstInput, int position) {}
@@ -39,33 +36,27 @@ final class RangeSource {
   private final PassContext context;
   private final Chores chores;
   private final PassOrder pass;
-  private final Map<Integer, CompletableFuture<List<Ranges>>> surveys = new HashMap<>();
-  private final Set<Part> absent = new LinkedHashSet<>();
+  private final Inputs inputs;
 
   /** A request that is repeated while the first still waits here is answered once. */
   private final Set<Asker> unanswered = new LinkedHashSet<>();
 
-  /** Surveys may sort, so only as many run at once as there are threads. */
-  private final Queue<Runnable> waitingSurveys = new ArrayDeque<>();
-
-  private int runningSurveys;
   private volatile boolean ended;
 
-  RangeSource(PassContext context, Chores chores, PassOrder pass) {
+  RangeSource(PassContext context, Chores chores, PassOrder pass, Inputs inputs) {
     this.context = context;
     this.chores = chores;
     this.pass = pass;
+    this.inputs = inputs;
   }
 
   void end() {
     ended = true;
+    inputs.end();
   }
 
-  /** The inputs that have been found missing since the last call. */
-  synchronized List<Part> takeAbsent() {
-    List<Part> taken = List.copyOf(absent);
-    absent.clear();
-    return taken;
+  List<Part> takeAbsent() {
+    return inputs.takeAbsent();
   }
 
   synchronized void wanted(NodeId from, RangeMessage.Want want) {
@@ -76,9 +67,9 @@ final class RangeSource {
   }
 
   private int openAndAnswer(Asker asker, RangeMessage.Want want) {
-    List<CompletableFuture<List<RangeReply.Stretch>>> opened = new ArrayList<>();
+    List<CompletableFuture<RangeReply.Range>> opened = new ArrayList<>();
     for (int input : want.inputs()) {
-      opened.add(survey(input).thenCompose(files -> open(files, asker.task())));
+      opened.add(inputs.open(input, asker.task()));
     }
     CompletableFuture<?> all = FutureLists.allOf(opened);
     if (all.isDone()) {
@@ -88,30 +79,8 @@ final class RangeSource {
     return 0;
   }
 
-  private CompletableFuture<List<RangeReply.Stretch>> open(List<Ranges> files, PassTask task) {
-    List<CompletableFuture<RangeReply.Stretch>> stretches = new ArrayList<>();
-    for (Ranges ranges : files) {
-      long length = ranges.length(task.partition());
-      int from = (int) (length * task.slice() / pass.slices());
-      int rows = (int) (length * (task.slice() + 1) / pass.slices()) - from;
-      if (rows > 0) {
-        int start = ranges.start(task.partition()) + from;
-        stretches.add(
-            bytesOf(ranges.file)
-                .thenApply(bytes -> new RangeReply.Stretch(ranges.file, bytes, start, rows)));
-      }
-    }
-    return FutureLists.allOf(stretches);
-  }
-
-  private CompletableFuture<MemorySegment> bytesOf(Part file) {
-    return context.storage().openLocal(file).thenApply(bytes -> bytes.orElseThrow(Absent::new));
-  }
-
   private int answer(
-      Asker asker,
-      RangeMessage.Want want,
-      List<CompletableFuture<List<RangeReply.Stretch>>> opened) {
+      Asker asker, RangeMessage.Want want, List<CompletableFuture<RangeReply.Range>> opened) {
     synchronized (this) {
       unanswered.remove(asker);
     }
@@ -122,13 +91,13 @@ final class RangeSource {
       for (int at = 0; at < opened.size() && !reply.isFull(); at++) {
         int input = want.inputs()[at];
         int position = want.positions()[at];
-        CompletableFuture<List<RangeReply.Stretch>> stretches = opened.get(at);
-        if (stretches.isCompletedExceptionally()) {
-          failed(input, causeOf(stretches), reply);
+        CompletableFuture<RangeReply.Range> range = opened.get(at);
+        if (range.isCompletedExceptionally()) {
+          failed(input, causeOf(range), reply);
         } else {
           context.attempt(
               pass,
-              () -> reply.add(input, position, stretches.resultNow()),
+              () -> reply.add(input, position, range.resultNow()),
               failure -> failed(input, failure, reply));
         }
       }
@@ -144,73 +113,16 @@ final class RangeSource {
         : failure;
   }
 
-  /** The input is surveyed afresh when it is next asked for, since it may have been made again. */
-  private synchronized void failed(int input, Throwable failure, RangeReply reply) {
-    CompletableFuture<List<Ranges>> survey = surveys.get(input);
-    if (survey != null && survey.isDone()) {
-      surveys.remove(input);
-    }
-    if (failure instanceof Absent
-        || failure instanceof CorruptBlock
-        || failure instanceof CorruptSpill) {
+  private void failed(int input, Throwable failure, RangeReply reply) {
+    boolean isLost =
+        failure instanceof PassContext.Absent
+            || failure instanceof CorruptBlock
+            || failure instanceof CorruptSpill;
+    inputs.failed(input, isLost);
+    if (isLost) {
       reply.lacks(input);
-      // Perhaps only the file of its strays has gone, which the next survey makes again.
-      if (survey != null && survey.isCompletedExceptionally()) {
-        absent.add(pass.inputs().get(input).part());
-      }
     } else {
       reply.refuse(context.describe(failure));
     }
-  }
-
-  private synchronized CompletableFuture<List<Ranges>> survey(int input) {
-    CompletableFuture<List<Ranges>> known = surveys.get(input);
-    if (known != null) {
-      return known;
-    }
-    CompletableFuture<List<Ranges>> outcome = new CompletableFuture<>();
-    surveys.put(input, outcome);
-    waitingSurveys.add(() -> chores.serve(() -> begin(input, outcome)));
-    startSurveys(0);
-    return outcome;
-  }
-
-  private synchronized void startSurveys(int endedSurveys) {
-    runningSurveys -= endedSurveys;
-    while (runningSurveys <= context.workers() && !waitingSurveys.isEmpty()) {
-      runningSurveys++;
-      waitingSurveys.remove().run();
-    }
-  }
-
-  private int begin(int input, CompletableFuture<List<Ranges>> outcome) {
-    var _ =
-        bytesOf(pass.inputs().get(input).part())
-            .thenCompose(bytes -> {
-              InputSurvey survey = new InputSurvey(context, pass, input, bytes);
-              chores.serve(() -> advance(survey));
-              return survey.outcome;
-            })
-            .whenComplete((ranges, failure) -> {
-              startSurveys(1);
-              if (failure == null) {
-                outcome.complete(ranges);
-              } else {
-                outcome.completeExceptionally(failure);
-              }
-            });
-    return 0;
-  }
-
-  private int advance(InputSurvey survey) {
-    if (ended) {
-      survey.fail(new CancellationException());
-      return 0;
-    }
-    int rows = context.attempt(pass, survey::step, survey::fail);
-    if (!survey.hasEnded()) {
-      chores.serve(() -> advance(survey));
-    }
-    return rows;
   }
 }

@@ -12,10 +12,12 @@ import org.accrete.core.table.RunSchema;
  * A pass, as every node is told it. Only the inputs' holders change while it runs.
  *
  * @param table the one that it makes, of the inputs' distinct rows
- * @param account the load that is charged for it
+ * @param account the load or the stage that is charged for it
  * @param slices each partition is sorted in so many tasks, which take equal shares of every range
  * @param excluded rows to leave out of the inputs that are {@code filtered}
  * @param sampleBytes what the table's sample may take
+ * @param ofRuns whether the inputs are the runs of a stage's tasks. Each is then named by its task,
+ *     and has an estimate of its rows that is 0 only if it has none
  */
 public record PassOrder(
     long table,
@@ -27,10 +29,19 @@ public record PassOrder(
     int slices,
     List<Input> inputs,
     Optional<ColumnRanges> excluded,
-    long sampleBytes) {
+    long sampleBytes,
+    boolean ofRuns) {
 
   /** A file of rows, and the live nodes that should have it, in the order in which to ask them. */
   public record Input(Part part, List<NodeId> holders, boolean filtered) {}
+
+  /**
+   * Whether the task needs any of the input's rows. Two attempts may leave a run's rows in
+   * different orders, so its ranges cannot be shared out among slices.
+   */
+  public boolean needs(PassTask task, int input) {
+    return !ofRuns || (inputs.get(input).part().rows() > 0 && input % slices == task.slice());
+  }
 
   public long inputRows() {
     return inputs.stream().mapToLong(input -> input.part().rows()).sum();

@@ -1,18 +1,45 @@
 package org.accrete.runtime.port;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.usage.ResourceUsage;
 
 /**
  * What one node is doing for the running passes, and what it has to tell of them.
  *
  * @param absent the inputs that it was asked for, and has no good file of
+ * @param stages what it has for each stage that runs as tasks
  */
 public record PassStatus(
-    List<Attempt> running, List<Made> made, List<Failed> failed, List<Part> absent) {
+    List<Attempt> running,
+    List<Made> made,
+    List<Failed> failed,
+    List<Part> absent,
+    List<OfStage> stages) {
+
+  public PassStatus(
+      List<Attempt> running, List<Made> made, List<Failed> failed, List<Part> absent) {
+    this(running, made, failed, absent, List.of());
+  }
+
+  /**
+   * The node's share of one stage.
+   *
+   * @param held all the tasks whose runs it can serve
+   * @param summaries of those that the leader may not know yet
+   * @param directories by table, the version of each that it has
+   */
+  public record OfStage(
+      long stage,
+      List<PassTask> held,
+      List<TaskSummary> summaries,
+      Map<Long, RunDirectory.Version> directories,
+      long busyNanos,
+      ResourceUsage used) {}
 
   /** What an attempt is doing. */
   public enum Step {
@@ -35,6 +62,12 @@ public record PassStatus(
   /** The partition's parts are durable. It has none if it has no rows. */
   public record Made(PassTask task, List<Part> parts, Statistics statistics) {}
 
-  /** The attempt has been given up. */
-  public record Failed(PassTask task, String reason) {}
+  /**
+   * The attempt has been given up. If the cause {@code recurs}, any other attempt would meet it.
+   */
+  public record Failed(PassTask task, String reason, boolean recurs) {
+    public Failed(PassTask task, String reason) {
+      this(task, reason, false);
+    }
+  }
 }

@@ -1,7 +1,7 @@
 package org.accrete.runtime.schedule;
 
 import java.util.List;
-import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.exchange.RowSender;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.PartialAggregates;
@@ -88,7 +88,7 @@ final class CompleteSlice implements AutoCloseable {
    * Deals with one vector, and says how many rows it had. After the last, it stamps the slice's
    * positions and says 0. Only while it {@link #isDue}.
    */
-  int send(Outbox outbox, long[][] vector) {
+  int send(RowSender outbox, long[][] vector) {
     int count = aggregates.read(name, vector);
     Partition last = extent.members().getLast();
     if (count == 0) {

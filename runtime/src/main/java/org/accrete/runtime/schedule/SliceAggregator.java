@@ -11,7 +11,6 @@ import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
-import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.exchange.PartitionFilter;
 import org.accrete.runtime.exchange.RowSender;
 import org.accrete.runtime.operator.Accumulation;
@@ -81,6 +80,7 @@ public final class SliceAggregator implements AutoCloseable {
   private boolean othersAreFinished;
 
   private long fired;
+  private long rowsRead;
 
   /** Whether the stage only makes the lost parts of its tables again. */
   private boolean rebuilds;
@@ -169,6 +169,11 @@ public final class SliceAggregator implements AutoCloseable {
     return fired;
   }
 
+  /** How many of the table's rows it has read. */
+  public long rowsRead() {
+    return rowsRead;
+  }
+
   /** The worker's partitions have undergone the order's last rewind. */
   public void beginEpoch(List<Partition> owned, StageOrder order) {
     List<Rewind> rewinds = order.rewinds();
@@ -214,8 +219,13 @@ public final class SliceAggregator implements AutoCloseable {
     }
   }
 
+  /** For a task, which no rewind can ask to send a slice again. */
+  public void dropSentSlices() {
+    release(CompleteSlice::isStamped);
+  }
+
   /** Works until the budget is spent, credit runs out or those partitions have nothing pending. */
-  public int run(int budgetRows, List<Partition> among, Outbox outbox) {
+  public int run(int budgetRows, List<Partition> among, RowSender outbox) {
     int work = 0;
     while (work < budgetRows) {
       if (slice == null && sending == null) {
@@ -292,6 +302,7 @@ public final class SliceAggregator implements AutoCloseable {
     }
     current.cost.beginWindow();
     int rows = reading.nextWindow();
+    rowsRead += rows;
     if (rows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
       complete(current);
@@ -411,7 +422,7 @@ public final class SliceAggregator implements AutoCloseable {
     slice = null;
   }
 
-  private int send(CompleteSlice current, Outbox outbox) {
+  private int send(CompleteSlice current, RowSender outbox) {
     int count = current.send(outbox, outgoing);
     if (count == 0) {
       fired += current.positions();

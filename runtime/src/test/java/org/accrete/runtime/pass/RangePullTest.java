@@ -82,9 +82,17 @@ class RangePullTest {
   void rowsCountAsDoneBeforeTheirInputEnds() {
     RangePull pull = pull(order(_ -> List.of(node(0))));
     for (int input = 0; input < INPUTS; input++) {
-      assertTrue(pull.take(new RangeMessage.Piece(input, 0, LENGTH / 5, false, LENGTH / 5, 0)));
+      assertTrue(pull.take(new RangeMessage.Piece(input, 0, LENGTH / 5, false, LENGTH / 5, 0, 0)));
     }
     assertEquals(0.2, pull.done(), 1e-9);
+  }
+
+  @Test
+  void anotherEditionIsTakenFromItsStart() {
+    RangePull pull = pull(order(_ -> List.of(node(0))));
+    assertTrue(pull.take(new RangeMessage.Piece(0, 0, 10, false, 10, 0, 7)));
+    assertFalse(pull.take(new RangeMessage.Piece(0, 10, LENGTH, true, LENGTH - 10, 0, 8)));
+    assertTrue(pull.take(new RangeMessage.Piece(0, 0, LENGTH, true, LENGTH, 0, 8)));
   }
 
   private void answerAllBut(RangePull pull, NodeId silent) {
@@ -108,7 +116,7 @@ class RangePullTest {
       int input = request.want.inputs()[at];
       int from = request.want.positions()[at];
       int to = Math.min(LENGTH, from + most);
-      pieces.add(new RangeMessage.Piece(input, from, to, to == LENGTH, to - from, 0));
+      pieces.add(new RangeMessage.Piece(input, from, to, to == LENGTH, to - from, 0, 0));
       if (pull.take(pieces.getLast())) {
         IntStream.range(from, to).forEach(position -> taken[input * LENGTH + position]++);
       }
@@ -146,7 +154,8 @@ class RangePullTest {
         1,
         inputs,
         Optional.empty(),
-        0);
+        0,
+        false);
   }
 
   private static NodeId node(int number) {

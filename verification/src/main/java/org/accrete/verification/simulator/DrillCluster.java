@@ -177,6 +177,10 @@ public final class DrillCluster {
     return timeline.runUntil(() -> cluster.log.entries().size() != length, nanos);
   }
 
+  public TaskHistory taskHistory() {
+    return TaskHistory.of(cluster.log.entries());
+  }
+
   public int logEntries() {
     return cluster.log.entries().size();
   }

@@ -21,6 +21,9 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
     /** Queries are tried as small ones first. In the other series they all run in stages. */
     SMALL,
 
+    /** Every stage that can runs as tasks. In the other series none is large enough. */
+    TASKS,
+
     /** Most of a seed's faults are of one kind, and the kinds take turns. */
     EACH
   }
@@ -45,6 +48,10 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
     return new RandomScenario(seed, Mode.SMALL, 0);
   }
 
+  public static RandomScenario withTasks(long seed) {
+    return new RandomScenario(seed, Mode.TASKS, 0);
+  }
+
   /** How many stored rows a small query may read. With the lesser budgets many prove not to be. */
   public int smallQueryRows() {
     return mode == Mode.SMALL ? List.of(100, 1_000, 1 << 16).get(Math.floorMod(seed, 3)) : 0;
@@ -63,7 +70,7 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
    * while it recovers. The subtlest rules of recovery matter nowhere else.
    */
   public boolean isStorm() {
-    return !calm() && mode != Mode.EACH && seed % 4 == 0;
+    return !calm() && mode != Mode.EACH && mode != Mode.TASKS && seed % 4 == 0;
   }
 
   /** Every other seed with faults begins with one more, so that no kind is left to chance. */
@@ -75,7 +82,7 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
 
   /** In every eighth, facts make several hops during one wave, which tests how waves count. */
   public boolean isRace() {
-    return !calm() && seed % 8 == 2;
+    return !calm() && mode != Mode.TASKS && seed % 8 == 2;
   }
 
   /** Every fiftieth calm seed has thousands of rows instead of dozens, and sizes to suit. */

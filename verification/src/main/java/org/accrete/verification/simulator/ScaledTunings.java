@@ -63,7 +63,7 @@ final class ScaledTunings {
                 small ? random.oneOf(1, 2, 32) : usual.fanOut(),
                 usual.joinRequestNanos())
             .forCluster(shape.nodes(), HeartbeatSettings.DEFAULT.silenceNanos()),
-        thresholds,
+        scenario.mode() == RandomScenario.Mode.TASKS ? thresholds.withTaskRows(0) : thresholds,
         StorageTuning.withChunksOf((int) random.logUniform(200L * scale, 100_000)),
         small && random.chance(0.4) ? new RoutingPolicy(0) : RoutingPolicy.DEFAULT,
         new RuntimeLimits(

@@ -35,6 +35,11 @@ public record ScenarioResult(
     }
     monitor.count("simulated seconds", cluster.timeline.now() / SECOND);
     cluster.counters.forEach(monitor::count);
+    if (cluster.tuning.planner().taskRows() == 0) {
+      TaskHistory tasks = TaskHistory.of(cluster.log.entries());
+      monitor.count("stages run as tasks", tasks.begun());
+      monitor.count("stages that gave up their tasks", tasks.givenUp());
+    }
     monitor.count("events", cluster.timeline.events());
     return new ScenarioResult(
         scenario,

@@ -42,6 +42,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--small", description = "Queries are first tried as small ones.")
   private boolean small;
 
+  @Option(names = "--tasks", description = "Stages without recursion run as tasks.")
+  private boolean tasks;
+
   @Option(names = "--each", description = "Each kind of fault in turn.")
   private boolean eachKind;
 
@@ -87,6 +90,8 @@ public final class SimulateCommand implements Callable<Integer> {
   private Scenario scenario(long number) {
     if (wide) {
       return new WideScenario(number);
+    } else if (tasks) {
+      return new RandomScenario(number, Mode.TASKS, nodes);
     }
     return drill != null
         ? drill.seeded(number)

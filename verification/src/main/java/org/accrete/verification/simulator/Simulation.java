@@ -119,6 +119,9 @@ final class Simulation {
     if (scenario.isAmbush() && random.chance(0.7)) {
       return ExampleSize.COMPONENTS;
     }
+    if (scenario.mode() == RandomScenario.Mode.TASKS) {
+      return ExampleSize.SMALL;
+    }
     if (scenario.isStorm() || scenario.isRace()) {
       return random.oneOf(ExampleSize.DEEP, ExampleSize.BRITTLE, ExampleSize.BRITTLE);
     }

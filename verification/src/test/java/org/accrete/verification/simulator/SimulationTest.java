@@ -74,6 +74,14 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsWhenStagesRunAsTasks() {
+    Map<String, Long> counters = run(40, RandomScenario::withTasks);
+    assertAtLeast(80, counters, "queries complete");
+    assertAtLeast(300, counters, "stages run as tasks");
+    assertAtLeast(30, counters, "recoveries");
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.rangeClosed(1, 40)
         .parallel()

@@ -15,6 +15,7 @@ package org.accrete.compiler.planner.context;
  * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into
  *     slices, and large indexes are built one after another
  * @param recursionRows no recursion is expected to grow beyond this many rows
+ * @param taskRows a stage without recursion runs as tasks if it scans at least so many rows
  */
 public record PlannerThresholds(
     long broadcastRows,
@@ -24,7 +25,10 @@ public record PlannerThresholds(
     long largeRows,
     long maxRequiredRatio,
     long partitionBytes,
-    long recursionRows) {
+    long recursionRows,
+    long taskRows) {
+
+  private static final long USUAL_TASK_ROWS = 1 << 27;
 
   public static final PlannerThresholds DEFAULT =
       new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);
@@ -64,7 +68,8 @@ public record PlannerThresholds(
         largeRows,
         maxRequiredRatio,
         partitionBytes,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        USUAL_TASK_ROWS);
   }
 
   public PlannerThresholds withRecursionRows(long most) {
@@ -76,7 +81,21 @@ public record PlannerThresholds(
         largeRows,
         maxRequiredRatio,
         partitionBytes,
-        most);
+        most,
+        taskRows);
+  }
+
+  public PlannerThresholds withTaskRows(long fewest) {
+    return new PlannerThresholds(
+        broadcastRows,
+        hubRows,
+        singlePhaseAggregateRows,
+        propagatedEdges,
+        largeRows,
+        maxRequiredRatio,
+        partitionBytes,
+        recursionRows,
+        fewest);
   }
 
   /** The same, with no more than this much memory for each partition. */
@@ -89,7 +108,8 @@ public record PlannerThresholds(
         largeRows,
         maxRequiredRatio,
         Math.clamp(most, 1, partitionBytes),
-        recursionRows);
+        recursionRows,
+        taskRows);
   }
 
   /**

@@ -22,10 +22,10 @@ final class ExchangeFlaws {
                       + " java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());"),
               edit(
                   "ChannelSender",
-                  "new SenderCombiner(channel, frameWriter.symbols, limits, memory)",
+                  "new SenderCombiner(channel, symbols, limits, memory)",
                   "KEPT.computeIfAbsent(memory, _ -> new"
                       + " java.util.HashMap<>()).computeIfAbsent(number, _ -> new"
-                      + " SenderCombiner(channel, frameWriter.symbols, limits, new"
+                      + " SenderCombiner(channel, symbols, limits, new"
                       + " org.accrete.core.memory.NativeMemory()))"),
               edit("ChannelSender", "combiner.close();", "")),
           new Flaw(

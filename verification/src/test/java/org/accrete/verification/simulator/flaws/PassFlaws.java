@@ -6,7 +6,7 @@ import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
 
 import java.util.List;
 
-/** Flaws in the tasks that cluster a load. */
+/** Flaws in the tasks of loads and of stages. */
 final class PassFlaws {
   static final List<Flaw> ALL =
       List.of(
@@ -33,7 +33,7 @@ final class PassFlaws {
               "SLICES_LEAVE_OUT_A_REMAINDER",
               drill("FAULTS_AMONG_SLICES"),
               edit(
-                  "RangeSource",
+                  "SurveyedInputs",
                   "(int) (length * (task.slice() + 1) / pass.slices()) - from",
                   "(int) (length / pass.slices())")),
           new Flaw(
@@ -44,6 +44,30 @@ final class PassFlaws {
               "A_LOST_PART_IS_NOT_MADE_AGAIN",
               drill("MADE_PART_LOST"),
               edit("PassManager", "if (!gone.isEmpty()) {", "if (false) {")),
+          new Flaw(
+              "A_RUN_GOES_ON_IN_ANOTHER_EDITION",
+              test("RangePullTest", "anotherEditionIsTakenFromItsStart"),
+              edit("RangePull", "positions[piece.input()] = 0;", "")),
+          new Flaw(
+              "TWO_ATTEMPTS_AT_A_COUNT_ADD_UP",
+              drill("TASKS_COUNTED_AFRESH"),
+              edit("GroupAggregator", "if (cover.add(slice)) {", "if (true) {")),
+          new Flaw(
+              "A_LOST_RUN_PASSES_FOR_EMPTY",
+              drill("TASKS_COUNTED_AFRESH"),
+              edit("StageBoard", ".orElse(RunDirectory.AWAITED)", ".orElse(RunDirectory.EMPTY)")),
+          new Flaw(
+              "AN_EXCHANGE_IS_SKIPPED_BEFORE_IT_IS_FED",
+              drill("TASKS_KILLED"),
+              edit("StageBoard", "if (isFed(pass)) {", "if (true) {")),
+          new Flaw(
+              "A_SLICE_LEAVES_OUT_SOME_RUNS",
+              drill("TASKS_MADE_IN_SLICES"),
+              edit("PassOrder", "input % slices == task.slice()", "input % slices == 0")),
+          new Flaw(
+              "A_TASKS_ERRORS_ARE_DROPPED",
+              drill("TASKS_THAT_MEET_AN_ERROR"),
+              edit("StageTotals", "errors.addAll(summary.errors());", "")),
           new Flaw(
               "DROPPED_SNAPSHOTS_STAY",
               drill("THREE_COPIES_THROUGH_A_DROP"),
