@@ -95,6 +95,7 @@ final class StageBoard {
     for (int pass = stage.plan().stores().size(); pass <= graph.scan(); pass++) {
       TaskBoard board = new TaskBoard(id + pass, id + pass, partitions, 1, seenMillis);
       board.usesColdReplicas = () -> usesColdReplicas;
+      board.scans = pass == graph.scan();
       rules.put(pass, new RulePass(board));
     }
   }

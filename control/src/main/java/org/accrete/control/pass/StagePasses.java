@@ -174,8 +174,8 @@ public final class StagePasses {
                 pass -> pass.taskMillis((node, attempt) -> dealer.isHeard(node, attempt, now)))
             .sum();
     List<Member> members = state.members();
-    int places = members.stream().mapToInt(TaskDealer::places).sum();
-    int rounds = Math.ceilDiv(board.partitions, places * Math.clamp(members.size() - 1, 1, HEIRS));
+    int workers = members.stream().mapToInt(member -> member.identity().workers()).sum();
+    int rounds = Math.ceilDiv(board.partitions, workers * Math.clamp(members.size() - 1, 1, HEIRS));
     return rounds * millis > MOST_REPEATED_MILLIS
         ? Optional.of("its tasks are too long to repeat after a crash")
         : Optional.empty();

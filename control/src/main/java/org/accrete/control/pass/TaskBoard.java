@@ -80,6 +80,9 @@ final class TaskBoard {
   /** Whether a partition's cold replicas may run its tasks too. */
   BooleanSupplier usesColdReplicas = () -> false;
 
+  /** Whether its tasks read only their own partitions. */
+  boolean scans;
+
   /** For a pass that leaves runs, the nodes that have each partition's. */
   final Map<Integer, Set<NodeId>> runHolders = new HashMap<>();
 

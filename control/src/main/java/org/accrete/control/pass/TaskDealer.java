@@ -32,7 +32,9 @@ final class TaskDealer {
   private enum Size {
     TINY,
     SMALL,
-    LARGE
+    LARGE,
+    /** It pulls nothing, so a second one for a worker would only keep it from an idle node. */
+    SCAN
   }
 
   /** A task's buffers are on the heap, so only these may be more than the workers. */
@@ -107,12 +109,16 @@ final class TaskDealer {
     List<PassTask> dealt = new ArrayList<>();
     Optional<Member> member = state.view().findLive(node);
     if (member.isPresent()) {
-      int places = places(member.get());
+      int workers = member.get().identity().workers();
       for (Size size : Size.values()) {
         deal(
             node,
             boards.stream().filter(board -> sizeOfTasks(board) == size).toList(),
-            size == Size.TINY ? PLACES_FOR_TINY_TASKS : places,
+            switch (size) {
+              case TINY -> PLACES_FOR_TINY_TASKS;
+              case SMALL, LARGE -> Math.max(FEWEST_PLACES, workers);
+              case SCAN -> workers;
+            },
             nowMillis,
             dealt);
       }
@@ -120,12 +126,10 @@ final class TaskDealer {
     return dealt;
   }
 
-  static int places(Member member) {
-    return Math.max(FEWEST_PLACES, member.identity().workers());
-  }
-
   private Size sizeOfTasks(TaskBoard board) {
-    if (board.inputBytes / board.partitions <= TINY_BYTES_FOR_A_ROW * smallTaskRows) {
+    if (board.scans) {
+      return Size.SCAN;
+    } else if (board.inputBytes / board.partitions <= TINY_BYTES_FOR_A_ROW * smallTaskRows) {
       return Size.TINY;
     }
     return board.inputRows / board.partitions <= smallTaskRows ? Size.SMALL : Size.LARGE;
