@@ -177,6 +177,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
 | [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |
+| [the test of the usual quota ran into its time limit](bugs/a-test-at-its-time-limit.md) | fixed |
 | [`CoordinatorLimitsTest` could fail by chance](bugs/survivor-steps-down-late.md) | fixed |
 | [a small answer was acknowledged before its third copy](bugs/small-answer-on-two-hosts.md) | fixed |
 | [a recovered cluster could read only the records on its leader's disk](bugs/recover-cannot-read-a-record.md) | fixed |

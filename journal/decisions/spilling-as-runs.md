@@ -27,7 +27,7 @@ The last two rows hashed each word with one multiplication. Two flipped top bits
 
 ## What is built
 **Sets and best values that no rule probes flush runs** (`SpillingStore`, `fae13193`), unless they lie beside an index.
-- An arriving row is tested against a Bloom filter of each run, which takes a byte for each fact. Eight runs of one level are merged.
+- An arriving row is tested against a Bloom filter of each run, which takes a byte for each fact. Eight runs of one level are merged. Spilled filters [became cheaper later](../bugs/a-test-at-its-time-limit.md).
 - A store that does not fire has neither filters nor merges, until a sample shows that most of its rows are repeats.
 - A run has each fact's stamp. A rewind voids the later stamps, and a scan hands those facts back. So no saved position refers to a row that compaction moves.
 - Pending facts are flushed with a void stamp, and come back in about eight passes, best first.

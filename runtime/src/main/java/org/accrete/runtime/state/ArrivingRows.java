@@ -60,7 +60,7 @@ final class ArrivingRows {
     if (filter == null) {
       Arrays.setAll(scratch.chosen, row -> row);
     } else {
-      sought = filter.pass(scratch.hashes, count, scratch.chosen);
+      sought = filter.pass(columns, count, scratch);
     }
     if (sought == 0) {
       return;

@@ -1,46 +1,46 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import org.accrete.core.columns.SecretHash;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.memory.FrozenWords;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.TableFile;
 
 /**
  * A blocked Bloom filter of one run's keys. It takes a byte for each, reads one word for a test,
- * and passes about one absent key in thirty.
+ * and passes about one absent key in twenty-five.
+ *
+ * <p>Each stretch of the run has a <em>segment</em> of the filter, which is built in the
+ * processor's cache and then written once. So a filter that has spilled is written in order.
  */
 final class KeyFilter implements AutoCloseable {
-  private static final int KEYS_PER_WORD = 8;
+  static final int SEGMENT_KEYS = 1 << 17;
+  private static final int KEYS_PER_LINE = 64;
 
-  private final NativeArray words;
-  private final int wordCount;
+  private final FrozenWords words;
+  private final KeyColumns key;
+  private final int segmentKeys;
+  private final int segmentLines;
 
-  /** Holds the result of reads that only warm the cache, so that they are not elided. */
-  @SuppressWarnings("unused")
-  private int touched;
+  /** The routing hash of each segment's last key, with its sign flipped so that they ascend. */
+  private final long[] fences;
 
-  private KeyFilter(int keys, Memory memory) {
-    wordCount = keys / KEYS_PER_WORD + 1;
-    words = new NativeArray(memory);
-    words.reserve(wordCount);
+  private KeyFilter(TableFile run, Memory memory) {
+    key = KeyColumns.leading(run.types(), run.schema().key().size());
+    fences = new long[Math.max(1, Math.ceilDiv(run.rows(), SEGMENT_KEYS))];
+    segmentKeys = Math.ceilDiv(run.rows(), fences.length);
+    segmentLines = segmentKeys / KEYS_PER_LINE + 1;
+    words = new FrozenWords(fences.length * segmentLines, memory);
   }
 
   /** The run's key must be its leading columns. */
   static KeyFilter of(TableFile run, Memory memory) {
-    int keyWidth = run.schema().key().size();
-    long[][] keys = new long[keyWidth][RowList.BLOCK_ROWS];
-    long[] hashes = new long[RowList.BLOCK_ROWS];
-    KeyFilter filter = new KeyFilter(run.rows(), memory);
+    KeyFilter filter = new KeyFilter(run, memory);
     try {
-      for (int first = 0; first < run.rows(); first += hashes.length) {
-        int count = Math.min(hashes.length, run.rows() - first);
-        for (int column = 0; column < keyWidth; column++) {
-          run.read(column, first, count, keys[column]);
-        }
-        SecretHash.ofRows(keys, keyWidth, count, hashes);
-        filter.add(hashes, count);
-      }
+      filter.fill(run);
     } catch (RuntimeException e) {
       filter.close();
       throw e;
@@ -48,35 +48,74 @@ final class KeyFilter implements AutoCloseable {
     return filter;
   }
 
-  private void add(long[] hashes, int count) {
-    prefetch(hashes, count);
-    for (int i = 0; i < count; i++) {
-      int word = wordOf(hashes[i]);
-      words.set(word, words.get(word) | bitsOf(hashes[i]));
+  private void fill(TableFile run) {
+    long[][] keys = new long[key.columns().length][RowList.BLOCK_ROWS];
+    long[] hashes = new long[RowList.BLOCK_ROWS];
+    long[] bits = new long[FrozenWords.place(segmentLines, 0)];
+    for (int segment = 0, row = 0; segment < fences.length; segment++) {
+      int count = 0;
+      for (int end = row + Math.min(segmentKeys, run.rows() - row); row < end; row += count) {
+        count = Math.min(hashes.length, end - row);
+        for (int column = 0; column < keys.length; column++) {
+          run.read(column, row, count, keys[column]);
+        }
+        SecretHash.ofRows(keys, keys.length, count, hashes);
+        for (int i = 0; i < count; i++) {
+          bits[placeOf(0, hashes[i])] |= bitsOf(hashes[i]);
+        }
+      }
+      words.append(bits);
+      Arrays.fill(bits, 0);
+      key.hashAll(keys, count, hashes);
+      fences[segment] = hashes[Math.max(0, count - 1)] ^ Long.MIN_VALUE;
     }
   }
 
-  /** Lists the keys that the run may have, given their {@link SecretHash}es, and says how many. */
-  int pass(long[] hashes, int count, int[] passed) {
-    prefetch(hashes, count);
+  /**
+   * Lists the keys that the run may have in {@code scratch.chosen}, and says how many. {@code
+   * scratch.hashes} must have their {@link SecretHash}es.
+   */
+  int pass(long[][] keys, int count, ScratchBuffers scratch) {
+    int[] places = scratch.rows;
+    long[] onFence = scratch.mismatches;
+    findSegments(keys, count, places, onFence);
+    for (int i = 0; i < count; i++) {
+      places[i] = placeOf(places[i], scratch.hashes[i]);
+    }
+    words.gather(places, count, scratch.values);
     int listed = 0;
     for (int i = 0; i < count; i++) {
-      passed[listed] = i;
-      listed += (bitsOf(hashes[i]) & ~words.get(wordOf(hashes[i]))) == 0 ? 1 : 0;
+      scratch.chosen[listed] = i;
+      listed += (bitsOf(scratch.hashes[i]) & ~(scratch.values[i] | onFence[i])) == 0 ? 1 : 0;
     }
     return listed;
   }
 
-  private void prefetch(long[] hashes, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += words.touch(wordOf(hashes[i]));
+  /** Keys with a fence's hash may lie on both sides of it, so {@code onFence} is all ones. */
+  private void findSegments(long[][] keys, int count, int[] segments, long[] onFence) {
+    Arrays.fill(segments, 0, count, 0);
+    if (fences.length == 1) {
+      Arrays.fill(onFence, 0, count, 0);
+      return;
     }
-    touched = sum;
+    long[] hashes = onFence;
+    key.hashAll(keys, count, hashes);
+    for (int left = fences.length; left > 1; left -= left / 2) {
+      int half = left / 2;
+      for (int i = 0; i < count; i++) {
+        long fence = fences[segments[i] + half - 1];
+        segments[i] += half & (int) -SelectionVectors.isLess(fence, hashes[i] ^ Long.MIN_VALUE);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      onFence[i] = fences[segments[i]] == (hashes[i] ^ Long.MIN_VALUE) ? -1 : 0;
+    }
   }
 
-  private int wordOf(long hash) {
-    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  private int placeOf(int segment, long hash) {
+    int line = (int) (((hash >>> Integer.SIZE) * segmentLines) >>> Integer.SIZE);
+    int word = (((int) hash >>> 24) * FrozenWords.PER_LINE) >>> Byte.SIZE;
+    return FrozenWords.place(segment * segmentLines + line, word);
   }
 
   private static long bitsOf(long hash) {

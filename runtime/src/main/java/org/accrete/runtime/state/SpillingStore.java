@@ -223,9 +223,10 @@ public final class SpillingStore implements StoreState, RowList {
         && queue.wouldFireFirst(best.nextRank(scratch))) {
       factsWanted = flusher.fewRows();
     }
-    return factsWanted > 0 || memtable.unfired() < flusher.fewRows()
-        ? best.scan(scratch, this::takeBack)
-        : 0;
+    // A set has no order to keep. What it took back too early, the next flush would write again.
+    int few =
+        memtable.pending() instanceof FiringQueue ? flusher.fewRows() : 2 * scratch.vectorRows;
+    return factsWanted > 0 || memtable.unfired() < few ? best.scan(scratch, this::takeBack) : 0;
   }
 
   private void takeBack(long[][] columns, int count) {

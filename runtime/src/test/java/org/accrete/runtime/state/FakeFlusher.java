@@ -20,6 +20,7 @@ final class FakeFlusher implements RunFlusher {
 
   private final RunContext context;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  int fewRows = FEW_ROWS;
   long rowsWritten;
 
   FakeFlusher(RunContext context) {
@@ -37,7 +38,7 @@ final class FakeFlusher implements RunFlusher {
 
   @Override
   public int fewRows() {
-    return FEW_ROWS;
+    return fewRows;
   }
 
   @Override

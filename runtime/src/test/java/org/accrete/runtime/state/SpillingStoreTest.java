@@ -136,6 +136,24 @@ final class SpillingStoreTest {
   }
 
   @Test
+  void aSetThatOutgrowsItsFiringHoldsFewFactsTwice() {
+    flusher.fewRows = 64 * VECTOR;
+    begin(Store.Merge.SET, true);
+    while (merged.size() < 2_000) {
+      for (int child = 0; child < 16; child++) {
+        mergeSome(Integer.MAX_VALUE);
+      }
+      fire();
+      background(true);
+      finishTasks();
+      store.poll();
+      while (store.scanRuns() > 0) {}
+    }
+    assertTrue(store.hasSpilled());
+    assertTrue(store.size() < merged.size() * 5 / 4, store.size() + " of " + merged.size());
+  }
+
+  @Test
   void aFactThatImprovesWhileItFiresAndIsThenFlushedFiresAgain() {
     for (int trial = 0; trial < 2; trial++) {
       begin(Store.Merge.MIN, true);

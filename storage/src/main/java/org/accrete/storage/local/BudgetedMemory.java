@@ -30,6 +30,9 @@ public final class BudgetedMemory implements Memory, Pager {
   private static final int UNSPILLED_BYTES = 256;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
+  /** Flushes and merges have buffers of some megabytes each, however small the node is. */
+  private static final long LEAST_WORKING_BYTES = 24 << 20;
+
   /** Caches leave this share free, so that a loan is seldom recalled as soon as it is made. */
   private static final int NEVER_LENT_DIVISOR = 16;
 
@@ -84,11 +87,13 @@ public final class BudgetedMemory implements Memory, Pager {
 
   /**
    * Cold blocks may fill three quarters of the memory. Once some are in the file, more memory would
-   * gain them little, so they then leave half.
+   * gain them little, so they then leave half, or more on a small node.
    */
   @Override
   public MemoryBlock allocateCold(long bytes) {
-    long room = capacityBytes() - capacityBytes() / (spilledBytes() > 0 ? 2 : 4);
+    long capacity = capacityBytes();
+    long left = spilledBytes() > 0 ? Math.max(capacity / 2, LEAST_WORKING_BYTES) : capacity / 4;
+    long room = capacity - left;
     if (bytes < SMALL_BYTES) {
       return allocate(bytes);
     } else if (coldBytes.get() + bytes <= room) {

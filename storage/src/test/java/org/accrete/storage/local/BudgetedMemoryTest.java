@@ -91,6 +91,16 @@ class BudgetedMemoryTest {
   }
 
   @Test
+  void onASmallNodeThatHasSpilledColdBlocksLeaveRoomForFlushes() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(32 << 20, new FileDisk(folder));
+    assertTrue(memory.allocateCold(32 << 20).hasChecksums());
+    for (int block = 0; block < 32; block++) {
+      memory.allocateCold(1 << 20);
+    }
+    assertFalse(memory.allocate(20 << 20).hasChecksums());
+  }
+
+  @Test
   void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
     PageCachePressure pressure = new PageCachePressure(() -> 0);
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
