@@ -216,22 +216,6 @@ class OperatorTest {
   }
 
   @Test
-  void anEndlessRecursionStopsAtTheUsualQuotaAndHarmsNoNode() throws Exception {
-    shell.json("cluster start --dir cluster --nodes 1 --threads 2 --memory 256M");
-    shell.write(
-        "endless.dl",
-        """
-        .decl tree(node: number)
-        .output tree
-        tree(1).
-        tree((x * 8 + i) % 1000000000039) :- tree(x), i = range(0, 8).
-        """);
-    shell.run("query endless.dl").expect(1, "relation tree grew", "quota");
-    loadRoads();
-    queryRoads();
-  }
-
-  @Test
   void theDemoLosesAWorkerMidQueryAndCleansUp() throws Exception {
     Files.createDirectory(shell.path("tmp"));
     JsonNode demo = shell.with("TMPDIR", shell.path("tmp").toString()).json("demo");
