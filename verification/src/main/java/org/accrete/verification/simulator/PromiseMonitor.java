@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,7 +29,9 @@ final class PromiseMonitor {
   PromiseMonitor(
       Timeline timeline, Function<Example, FaultFreeRun> twin, Supplier<List<byte[]>> log) {
     this.timeline = timeline;
-    promises = Promise.all(timeline::now, twin, log);
+    // A twin always runs the same way, and each of several queries asks for all the others' runs.
+    IdentityHashMap<Example, FaultFreeRun> runs = new IdentityHashMap<>();
+    promises = Promise.all(timeline::now, example -> runs.computeIfAbsent(example, twin), log);
   }
 
   /** A broken promise stops the timeline at its next event, so that no future can swallow it. */

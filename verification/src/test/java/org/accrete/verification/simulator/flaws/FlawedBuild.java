@@ -18,13 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.accrete.verification.simulator.Scenario;
 import org.accrete.verification.simulator.SimulateCommand;
 
-/** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
+/** A second copy of the system, compiled with a flaw and loaded beside the sound one. */
 final class FlawedBuild implements AutoCloseable {
   private static final int MOST_SECONDS_APART = 120;
 
@@ -57,7 +59,12 @@ final class FlawedBuild implements AutoCloseable {
     for (Path tests : SourceFiles.testClasses()) {
       path.add(tests.toUri().toURL());
     }
-    loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    // A module's tests are in its own packages, which one loader must load together.
+    Set<String> modules =
+        flaw.catcher() instanceof Catcher.Simulated
+            ? sources.keySet().stream().map(SourceFiles::moduleOf).collect(Collectors.toSet())
+            : Set.of("core");
+    loader = new FlawedLoader(path, modules);
   }
 
   /**

@@ -28,6 +28,10 @@ final class SourceFiles {
     return found.getFirst();
   }
 
+  static String moduleOf(Path file) {
+    return file.getName(1).toString();
+  }
+
   static String qualifiedName(Path file) {
     return file.toString().replaceAll(".*/java/|\\.java$", "").replace('/', '.');
   }
