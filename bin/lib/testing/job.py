@@ -79,13 +79,20 @@ class Job:
         self.started_at = time.time()
         with self.log.open("wb") as log:
             self.process = subprocess.Popen(
-                self.priority() + self.command(),
+                self.priority() + self.network() + self.command(),
                 cwd=ROOT / first.module,
                 env={**os.environ, **settings},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                start_new_session=True,
             )
+        if self.lane is Lane.COMPUTE:
+            processes.lower_session(self.process.pid)
+
+    def network(self) -> list[str]:
+        """Tests of stored folders all need the same ports, and would wait for their turns."""
+        return processes.own_network() if self.suites[0].has_fixed_ports else []
 
     def priority(self) -> list[str]:
         if self.lane is not Lane.COMPUTE:

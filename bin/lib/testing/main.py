@@ -60,7 +60,8 @@ def build(chosen: list[Suite]) -> None:
 def run(waiting: list[Job], outcomes: dict[Suite, Outcome], logs: Path, began: float) -> None:
     running: list[Job] = []
     number, idle_cores = 0, 0.0
-    watched, reported, idle = time.time(), time.time(), processes.idle_core_seconds()
+    helped: set[Suite] = set()
+    watched, reported, idle = time.time(), time.time(), processes.idle_seconds_by_core()
     machine = len(processes.CORES), processes.usable_megabytes()
     try:
         while waiting or running:
@@ -79,13 +80,17 @@ def run(waiting: list[Job], outcomes: dict[Suite, Outcome], logs: Path, began: f
                         outcomes[suite].has_ended = True
                         print(f"{clock(began)} {describe(suite, outcomes[suite])}", flush=True)
             if (seconds := time.time() - watched) >= 2:
-                members, was_idle, idle = processes.by_job(), idle, processes.idle_core_seconds()
-                watched, idle_cores = watched + seconds, (idle - was_idle) / seconds
+                members, was_idle, idle = processes.by_job(), idle, processes.idle_seconds_by_core()
+                cores = schedule.cores_for_computing(running, processes.CORES)
+                idle_cores = sum(idle[core] - was_idle[core] for core in cores) / seconds
+                watched += seconds
                 for job in running:
                     job.watch(members.get(str(job.events_file), []), seconds)
                     if job.lane is Lane.COMPUTE:
-                        cores = schedule.cores_for_computing(running, processes.CORES)
                         processes.confine(job.members, cores)
+                if all(job.lane is Lane.ALONE for job in waiting):
+                    more = schedule.helper(running, machine[1], idle_cores, helped)
+                    waiting += [more] if more else []
             if watched - reported >= SECONDS_BETWEEN_REPORTS:
                 reported = watched
                 names = " ".join((j.current or j.suites[0]).name.split(".")[-1] for j in running)
@@ -155,7 +160,8 @@ def main() -> int:
     logs = LOGS / f"{time.strftime('%m%d-%H%M%S')}-{os.getpid()}"
     logs.mkdir(parents=True)
     outcomes = {suite: Outcome() for suite in chosen}
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    for ending in (signal.SIGTERM, signal.SIGHUP):
+        signal.signal(ending, lambda *_: sys.exit(1))
     os.environ["TMPDIR"] = scratch = tempfile.mkdtemp(prefix="t")
     try:
         run(jobs, outcomes, logs, began)

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -33,10 +35,25 @@ def read(file: Path) -> str:
         return ""
 
 
-def idle_core_seconds() -> float:
-    rows = [line.split() for line in read(Path("/proc/stat")).splitlines()]
-    names = {f"cpu{core}" for core in CORES}
-    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names) / TICKS_PER_SECOND
+def idle_seconds_by_core() -> dict[int, float]:
+    rows = {line.split()[0]: line.split() for line in read(Path("/proc/stat")).splitlines()}
+    ticks = {core: rows.get(f"cpu{core}", [])[4:6] for core in CORES}
+    return {core: sum(map(int, each)) / TICKS_PER_SECOND for core, each in ticks.items()}
+
+
+def lower_session(pid: int) -> None:
+    """Linux may share the processors among sessions first, whatever their threads' priorities."""
+    with contextlib.suppress(OSError):
+        Path(f"/proc/{pid}/autogroup").write_text("19")
+
+
+@functools.cache
+def own_network() -> list[str]:
+    """Words that give the command after them its own loopback, where this user may have one."""
+    script = 'PATH=$PATH:/usr/sbin ip link set lo up && exec "$@"'
+    words = ["unshare", "--net", "sh", "-c", script, "sh"]
+    is_allowed = subprocess.run(["env", *words, "true"], capture_output=True).returncode == 0
+    return words if is_allowed else []
 
 
 def by_job() -> dict[str, list[Process]]:

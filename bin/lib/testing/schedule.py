@@ -3,7 +3,8 @@
 Jobs that watch a clock run at normal priority, and so few at once that they never fill the machine.
 Jobs that only compute fill the rest. Of those, the few that divide among many threads have the
 lowest priority, so that they end last, with every core busy. Otherwise the longest start first.
-A job that measures time runs beside no other that has a clock, and has 16 cores to itself, or all.
+A job that measures time runs beside no other that has a clock, and has cores to itself: two and a
+half times as many as it uses, up to 16, or all of a small machine.
 """
 
 from __future__ import annotations
@@ -45,6 +46,7 @@ def batches(suites: list[Suite]) -> list[list[Suite]]:
     filling: dict[object, list[Suite]] = {}
     for suite in sorted(suites, key=lambda suite: -suite.cost.seconds):
         apart = suite.module == "bin" or suite.pattern or suite.lane is Lane.ALONE
+        apart = apart or suite.has_fixed_ports
         kind = suite if apart else (suite.module, suite.lane, suite.name in ARROW_TESTS)
         batch = filling.get(kind)
         if not batch or sum(s.cost.seconds for s in [*batch, suite]) > BATCH_SECONDS:
@@ -62,8 +64,22 @@ def cores_wanted(job: Job) -> float:
 
 
 def cores_for_computing(running: list[Job], cores: set[int]) -> set[int]:
-    is_measuring = any(job.lane is Lane.ALONE for job in running)
-    return set(sorted(cores)[CORES_FOR_MEASURING if is_measuring else 0 :])
+    wanted = sum(math.ceil(2.5 * cores_wanted(job)) for job in running if job.lane is Lane.ALONE)
+    return set(sorted(cores)[min(wanted, CORES_FOR_MEASURING) :])
+
+
+def helper(
+    running: list[Job], megabytes: float, idle_cores: float, helped: set[Suite]
+) -> Job | None:
+    """One more process for the tests that a wide job has not begun, when nothing else is left."""
+    settled = time.time() - max((job.started_at for job in running), default=0) > 20
+    free_megabytes = megabytes - sum(max(job.megabytes, job.used_megabytes) for job in running)
+    for job in running if settled and idle_cores > 4 else []:
+        can_share = job.is_wide and job.suites[0].is_java and job.suites[0] not in helped
+        if can_share and job.megabytes <= free_megabytes:
+            helped.add(job.suites[0])
+            return Job(job.suites, job.threads)
+    return None
 
 
 def next_job(

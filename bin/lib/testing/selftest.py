@@ -6,12 +6,14 @@ from __future__ import annotations
 import contextlib
 import io
 import os
+import socket
 import tempfile
 import time
 import unittest
 from pathlib import Path
 
 import main
+import processes
 import schedule
 import suites
 from job import Job, Outcome
@@ -101,8 +103,30 @@ class RunnerTest(unittest.TestCase):
             self.assertIsNone(schedule.next_job([alone], [other], cores, 1e6, cores - 1))
             self.assertIsNone(schedule.next_job([other], [alone], cores, 1e6, cores - 1))
         self.assertIs(alone, schedule.next_job([alone], [compute], 32, 1e6, 0))
+        alone.seconds, alone.cpu_seconds = 100, 300
+        self.assertEqual(24, len(schedule.cores_for_computing([alone, compute], set(range(32)))))
+        alone.cpu_seconds = 1200
         self.assertEqual(16, len(schedule.cores_for_computing([alone, compute], set(range(32)))))
         self.assertEqual(32, len(schedule.cores_for_computing([compute], set(range(32)))))
+
+    def test_idle_cores_get_one_helper_for_each_wide_job(self) -> None:
+        wide, narrow = (Job([Suite("core", "", "", Lane.COMPUTE)], threads) for threads in (8, 2))
+        wide.started_at = narrow.started_at = 0
+        helped: set[Suite] = set()
+        self.assertIsNone(schedule.helper([narrow, wide], 1e6, 1, helped))
+        more = schedule.helper([narrow, wide], 1e6, 10, helped)
+        self.assertEqual(wide.suites, more and more.suites)
+        self.assertIsNone(schedule.helper([narrow, wide], 1e6, 10, helped))
+
+    def test_jobs_with_fixed_ports_do_not_wait_for_each_other(self) -> None:
+        file = self.folder / "test_port.py"
+        with socket.create_server(("127.0.0.1", 0)) as taken:
+            listen = f"socket.create_server({taken.getsockname()}).close()"
+            file.write_text(f"import socket\ndef test_listens(): {listen}\n")
+            suite = Suite(PYTHON_CLIENT, str(file), file.stem, Lane.CLOCK, has_fixed_ports=True)
+            (outcome,) = self.run_jobs(Job([suite], 1))
+        if processes.own_network():
+            self.assertEqual([], outcome.failed)
 
 
 if __name__ == "__main__":

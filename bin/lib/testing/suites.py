@@ -10,17 +10,20 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 COSTS = ROOT / ".ci/test-costs.tsv"
 PYTHON_CLIENT = "clients/python"
-SCRIPTS = ("lint", "lint-scripts", "lib/testing/selftest.py")
 
 IS_TEST = re.compile(r"^  @(Test|ParameterizedTest|RepeatedTest|TestFactory|TestTemplate)\b", re.M)
 ONLY_COMPUTES = re.compile(r"\.verification\.(reference|simulator|language|model)\.")
 HAS_A_CLOCK = re.compile(r"@Timeout|assertTimeout|System\.nanoTime")
+USES_A_STORED_ADDRESS = re.compile(r"\b(StoredAddress|stored_node)\b")
 
 
 class Lane(Enum):
     COMPUTE = "never looks at a clock, and so takes the processor time that others leave"
     CLOCK = "may have timeouts or real processes, and must get a processor when it asks"
-    ALONE = "measures by the wall clock"
+    ALONE = "measures by the wall clock, or needs cores of its own to end in time"
+
+
+SCRIPTS = {"lint": Lane.COMPUTE, "lint-scripts": Lane.CLOCK, "lib/testing/selftest.py": Lane.CLOCK}
 
 
 @dataclass
@@ -43,6 +46,7 @@ class Suite:
     cost: Cost = field(default_factory=Cost)
     is_recorded: bool = False
     pattern: str = ""
+    has_fixed_ports: bool = False
 
     @property
     def key(self) -> str:
@@ -54,7 +58,7 @@ class Suite:
 
 
 def discover() -> list[Suite]:
-    suites = [Suite("bin", script, Path(script).stem, Lane.CLOCK) for script in SCRIPTS]
+    suites = [Suite("bin", script, Path(script).stem, kind) for script, kind in SCRIPTS.items()]
     for module in re.findall(r"<module>([^</]+)</module>", (ROOT / "pom.xml").read_text()):
         sources = ROOT / module / "src/test/java"
         for file in sorted(sources.rglob("*.java")):
@@ -63,8 +67,10 @@ def discover() -> list[Suite]:
             if not is_base and (file.stem.endswith("Test") or IS_TEST.search(text)):
                 target = ".".join(file.relative_to(sources).with_suffix("").parts)
                 suites.append(Suite(module, target, target.split(".", 3)[-1], lane(target, text)))
+                suites[-1].has_fixed_ports = bool(USES_A_STORED_ADDRESS.search(text))
     for file in sorted((ROOT / PYTHON_CLIENT / "tests").glob("test_*.py")):
         suites.append(Suite(PYTHON_CLIENT, f"tests/{file.name}", file.stem, Lane.CLOCK))
+        suites[-1].has_fixed_ports = bool(USES_A_STORED_ADDRESS.search(file.read_text("utf-8")))
     costs = read_costs()
     for suite in suites:
         suite.is_recorded = suite.key in costs
