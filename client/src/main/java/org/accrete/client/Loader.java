@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loader {
 
+  private static final int FEW_RELATIONS = 16;
+
   /** Where the rows go. {@code version} is that on which a replacement was decided. */
   record Target(String dataset, boolean append, boolean replace, Optional<String> version) {}
 
@@ -196,9 +198,18 @@ public final class Loader {
             .filter(node -> node.state() == ClusterStatus.State.UP)
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
-    String load = begin(source.relations(), true);
+    String load = begin(source.relations(), isWorthRepeating(source));
     return finish(
         load, () -> storeShares(load, List.of(new Share(connection, source.tasks(), workers))));
+  }
+
+  /**
+   * Repeatable blocks save a copy, but must all be clustered, with a task for each partition. For
+   * many relations of one split each, that costs far more than the copy.
+   */
+  private static boolean isWorthRepeating(LoadApi.Source source) {
+    int relations = source.relations().size();
+    return relations <= FEW_RELATIONS || source.tasks().size() >= 2 * relations;
   }
 
   private void storeShares(String load, List<Share> shares) {

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -16,6 +18,8 @@ import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.Schema;
+import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -127,6 +131,32 @@ class LoaderTest {
     assertEquals(
         "they differ",
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());
+  }
+
+  @Test
+  void manyRelationsOfOneSplitEachAreNotPromisedAgain() {
+    assertEquals(
+        List.of(true, false, true), List.of(promises(16, 16), promises(40, 40), promises(40, 80)));
+  }
+
+  private static boolean promises(int relations, int tasks) {
+    LoadApi.Source source =
+        new LoadApi.Source(
+            Schema.of(
+                Collections.nCopies(relations, RelationSchema.ofNumbers("r", "x")),
+                Optional.empty()),
+            Collections.nCopies(tasks, new LoadApi.Task("any")),
+            List.of());
+    HttpReply full = FakeNodes.refusal(ErrorResponse.Kind.FAILED, "full");
+    FakeNodes nodes =
+        new FakeNodes()
+            .with(
+                "one",
+                FakeNodes.healthy(request ->
+                    request.target().endsWith("/sources/files") ? HttpReply.json(source) : full));
+    assertThrows(ClusterError.class, () -> read(nodes));
+    byte[] begin = nodes.asked("/loads").getFirst().request().body();
+    return Boolean.TRUE.equals(Json.decode(LoadApi.Begin.class, begin).repeatable());
   }
 
   @Test
