@@ -49,6 +49,8 @@ In the runs that we traced, the last parts were a slow node's own. Only making i
 - An excused replica at first went on fetching from the same slow publisher, and all of one publisher's parts drew neighbouring stand-ins. Mending both, with the comparison of links, took a quarter-speed run from 2.90 to 1.94.
 
 ## What is still open
+[A later entry](staging-and-last-copies.md) bounds the trickle, and gives stand-ins to tables that are marked late.
+
 - The trickle of 4 MB/s was reasoned, and the next query's time was not measured. A node with 4 GB to fetch stays behind for 17 minutes if it is never idle.
 - A query that saves its outputs is still marked only at its end. A backup that makes a part from its own runs is never judged.
 - Small answers keep their own way round a slow holder (`AnswerWriter`). They can choose another partition, which needs no return, and can avoid a slow owner too.
