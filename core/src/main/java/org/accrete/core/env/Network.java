@@ -76,4 +76,9 @@ public interface Network {
   default NodeId nextHop(NodeId to) {
     return to;
   }
+
+  /** Another relay for the destination. If there is none, it is the {@link #nextHop}. */
+  default NodeId otherHop(NodeId to) {
+    return nextHop(to);
+  }
 }

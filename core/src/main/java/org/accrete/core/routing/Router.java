@@ -68,6 +68,14 @@ public final class Router implements Network, Network.Receiver {
     return current.size() > routing.directNodes() ? current.nextHop(self, to) : to;
   }
 
+  @Override
+  public NodeId otherHop(NodeId to) {
+    NodeId first = nextHop(to);
+    // The way back turns at the other corner.
+    NodeId other = first.equals(to) ? self : grid.nextHop(to, self);
+    return other.equals(self) ? first : other;
+  }
+
   /** How long a link may hold facts back, so that all of them make few enough small packets. */
   public long maxBatchDelayNanos() {
     RelayGrid current = grid;

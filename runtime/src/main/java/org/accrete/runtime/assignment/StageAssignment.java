@@ -1,4 +1,5 @@
 package org.accrete.runtime.assignment;
+import org.accrete.runtime.exchange.Departures;
 
 import java.util.Arrays;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ public final class StageAssignment {
   public final HeapBudget.Account heap;
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
+  public final Departures departures;
   final BroadcastTables broadcast;
   private final StageSymbols stageSymbols;
   private final int[] workerOf;
@@ -104,6 +106,7 @@ public final class StageAssignment {
     symbols = stageSymbols.dictionary;
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;
+ departures = before.departures;
       workerOf = before.workerOf;
       owners = before.owners;
     } else {
@@ -116,6 +119,7 @@ public final class StageAssignment {
           assignToWorkers(
               replicas -> replicas.owner().equals(self), new int[inboxes.size()], before);
       owners = ownersAmongMembers();
+ departures = new Departures(wakers);
     }
     standbyWorkerOf =
         assignToWorkers(
@@ -233,9 +237,15 @@ public final class StageAssignment {
     return owners;
   }
 
-  /** Where each member comes in the epoch's list. */
-  public Map<NodeId, Integer> places() {
-    return places;
+  /** Where the node comes in the epoch's list of members, if it is one. */
+  public int placeOf(NodeId node, int otherwise) {
+    return places.getOrDefault(node, otherwise);
+  }
+
+  /** The fraction of all partitions that the node owns. */
+  public double shareOf(NodeId node) {
+    int place = placeOf(node, ELSEWHERE);
+    return (double) Arrays.stream(owners).filter(owner -> owner == place).count() / owners.length;
   }
 
   private int[] ownersAmongMembers() {

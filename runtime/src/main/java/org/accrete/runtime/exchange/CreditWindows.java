@@ -1,4 +1,5 @@
 package org.accrete.runtime.exchange;
+import java.util.BitSet;
 
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -24,6 +25,9 @@ final class CreditWindows {
   private static final int RELAYED_CREDITS = 4;
 
   private static final int NARROWED_DIVISOR = 8;
+
+  /** Credit rides with rows once it is this fraction of what would be sent by itself. */
+  private static final int RIDES_PER_RETURN = 16;
 
   /** A worker of a member, and one of its windows. */
   record CreditKey(int member, int worker, int level) {}
@@ -86,6 +90,37 @@ final class CreditWindows {
       });
       owed.clear();
     }
+  }
+
+  /** Hands over the credit that is owed to those members, to whom frames are going anyway. */
+  void repayAlongside(BitSet members, ObjIntConsumer<CreditKey> repay) {
+    owed.forEach(
+        (key, debt) -> {
+          if (debt[0] > returnBytes / RIDES_PER_RETURN && members.get(key.member())) {
+            repay.accept(key, debt[0]);
+            debt[0] = 0;
+          }
+        });
+  }
+
+  /** Whether production may be stopped until this member returns credit. */
+  boolean isAwaitedFrom(int member) {
+    int windowBytes = windows[member] / (shared.isContended() ? NARROWED_DIVISOR : 1);
+    for (long[] ofLevel : spent) {
+      if (ofLevel[member] > windowBytes) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How many bytes, of all levels, the member has not yet been heard to have dealt with. */
+  long unmergedAt(int member) {
+    long bytes = 0;
+    for (long[] ofLevel : spent) {
+      bytes += ofLevel[member];
+    }
+    return bytes;
   }
 
   /** The stage or the epoch has ended, and no more credit will return. */

@@ -1,4 +1,5 @@
 package org.accrete.runtime.exchange;
+import java.util.List;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,6 +13,12 @@ import org.accrete.core.columns.ColumnCodec;
  */
 public final class FrameCodec {
   private static final int CREDIT = -1;
+
+  /** Another worker's frame follows, from its header on. */
+  private static final int NEXT_FRAME = -2;
+
+  /** The header, and the count of hops. */
+  private static final int OPENING_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
 
   /** Who sent a frame, and for what. */
   public record Header(long stage, long epoch, int member, int worker) {
@@ -52,15 +59,29 @@ public final class FrameCodec {
     out.putInt(CREDIT).putInt(worker).putInt(level).putInt(bytes);
   }
 
+  /** One frame with all that these hold. They must be of one stage and epoch. */
+  static byte[] join(List<byte[]> frames) {
+    if (frames.size() == 1) {
+      return frames.getFirst();
+    }
+    int bytes = frames.stream().mapToInt(frame -> Integer.BYTES + frame.length).sum();
+    ByteBuffer out = ColumnCodec.reader(new byte[bytes - Integer.BYTES]).put(frames.getFirst());
+    frames.subList(1, frames.size()).forEach(frame -> out.putInt(NEXT_FRAME).put(frame));
+    return out.array();
+  }
+
   /** The rows of all batches in the frame that begins at {@code start}. */
   public static int countRows(byte[] bytes, int start) {
-    ByteBuffer in = ColumnCodec.reader(bytes).position(start);
-    var _ = Header.read(in);
+    ByteBuffer in = ColumnCodec.reader(bytes);
     int rows = 0;
-    for (int at = in.position() + Integer.BYTES; at < bytes.length; ) {
-      boolean isCredit = in.getInt(at) == CREDIT;
-      rows += isCredit ? 0 : in.getInt(at + 4 * Integer.BYTES);
-      at += isCredit ? 4 * Integer.BYTES : in.getInt(at + Integer.BYTES);
+    for (int at = start + OPENING_BYTES; at < bytes.length; ) {
+      rows += in.getInt(at) < 0 ? 0 : in.getInt(at + 4 * Integer.BYTES);
+      at +=
+          switch (in.getInt(at)) {
+            case CREDIT -> 4 * Integer.BYTES;
+            case NEXT_FRAME -> Integer.BYTES + OPENING_BYTES;
+            default -> in.getInt(at + Integer.BYTES);
+          };
     }
     return rows;
   }
@@ -79,6 +100,10 @@ public final class FrameCodec {
       int partition = in.getInt();
       if (partition == CREDIT) {
         byWorker.apply(in.getInt()).offer(new Credit(header.member(), in.getInt(), in.getInt()));
+        continue;
+      } else if (partition == NEXT_FRAME) {
+        header = Header.read(in);
+        hops = in.getInt();
         continue;
       }
       int bytes = in.getInt();

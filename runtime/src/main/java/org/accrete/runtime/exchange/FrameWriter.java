@@ -159,21 +159,52 @@ final class FrameWriter {
   }
 
   /**
-   * Posts every frame that is started, and says how many frames and deferred batches there were.
+   * Boards every frame that is started, and says how many frames and deferred batches there were.
    */
   int flush() {
     int written = writeDeferred();
-    credits.settle((key, bytes) ->
-        FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes));
-    int posted = started.cardinality();
-    for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member)) {
-      post(member);
+    credits.settle(this::writeCredit);
+    if (!started.isEmpty() && org.accrete.core.env.Tune.creditRides) {
+      credits.repayAlongside(started, this::writeCredit);
     }
+    int posted = started.cardinality();
+    if (started.get(routes.sender().member())) {
+      post(routes.sender().member());
+    }
+    Map<Integer, byte[]> leaving = new TreeMap<>();
+    for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member)) {
+      leaving.put(member, take(member));
+    }
+    routes.departures().board(routes.sender().worker(), leaving, routes.post());
     if (credits.isShared()) {
       // A grown buffer for every node, in each of many stages, would fill a small heap.
       Arrays.fill(frames, null);
     }
     return written + posted;
+  }
+
+  /**
+   * Posts what cannot wait for a flush while this worker is idle: the frames that hold credit which
+   * it lacks. Says how many frames and deferred batches there were.
+   */
+  int unblock() {
+    int work = writeDeferred();
+    for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member + 1)) {
+      if (credits.isAwaitedFrom(member)) {
+        post(member);
+        work++;
+      }
+    }
+    return work;
+  }
+
+  /** Has the other workers' frames wait for this one no longer. */
+  void close() {
+    routes.departures().board(routes.sender().worker(), Map.of(), routes.post());
+  }
+
+  private void writeCredit(CreditWindows.CreditKey key, int bytes) {
+    FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes);
   }
 
   /** Bytes that have left this node since the last call, which ends a step. */
@@ -197,6 +228,10 @@ final class FrameWriter {
   }
 
   private void post(int member) {
+    routes.post().accept(take(member), member);
+  }
+
+  private byte[] take(int member) {
     started.clear(member);
     byte[] frame = frames[member].take();
     if (frame.length > 2 * frameBytes) {
@@ -204,6 +239,6 @@ final class FrameWriter {
       frames[member] = null;
     }
     bytesSent += member == routes.sender().member() ? 0 : frame.length;
-    routes.post().accept(frame, member);
+    return frame;
   }
 }

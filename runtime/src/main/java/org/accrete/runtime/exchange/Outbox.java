@@ -234,15 +234,29 @@ public final class Outbox implements RowSender, AutoCloseable {
     }
   }
 
-  /** Sends everything that is buffered, and says in how many frames. */
-  public int flush() {
+  /** Puts every buffered row in a batch, which then counts as in transit. */
+  public void pack() {
     for (ChannelSender sender : senders) {
       if (sender != null) {
         sender.flush();
       }
     }
+  }
+
+  /** Hands everything that is buffered to the {@link Departures}, and says in how many frames. */
+  public int flush() {
+    pack();
     rowsFlushed = frameWriter.rowsWritten;
-    return frameWriter.flush();
+    int frames = frameWriter.flush();
+    if (frames > 0 && org.accrete.core.env.Tune.detours) {
+      relays.avoidBacklogs(credits::unmergedAt);
+    }
+    return frames;
+  }
+
+  /** For an idle worker that does not flush: sends only what it is itself waiting for. */
+  public int unblock() {
+    return lacksCredit() ? frameWriter.unblock() : 0;
   }
 
   /** How many rows it has taken since the last flush, apart from those that it has dropped. */
@@ -254,12 +268,12 @@ public final class Outbox implements RowSender, AutoCloseable {
     return rows;
   }
 
-  /** After a flush, the sum over all workers is the number of rows in transit. */
+  /** After {@link #pack}, the sum over all workers is the number of rows in transit. */
   public long rowsSentLessReceived() {
     return frameWriter.rowsWritten - rowsReceived;
   }
 
-  /** Rows that are still buffered are in no batch, so {@link #flush} before reading it. */
+  /** Rows that are still buffered are in no batch, so {@link #pack} before reading it. */
   public BatchCounter batchCounter() {
     return batchCounter;
   }
@@ -276,6 +290,7 @@ public final class Outbox implements RowSender, AutoCloseable {
 
   @Override
   public void close() {
+    frameWriter.close();
     credits.close();
     for (ChannelSender sender : senders) {
       if (sender != null) {

@@ -1,4 +1,6 @@
 package org.accrete.runtime.exchange;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,23 +19,51 @@ import org.accrete.core.plan.Store;
  * transit like any others: they keep their generation, and are counted at each hop.
  */
 final class RelayPartitions {
+  /** A relay is avoided while it has this many times the other's backlog, and so many bytes more. */
+  private static final int BACKLOG_RATIO = 2;
+
+  private static final int BACKLOG_SLACK_BYTES = 16 << 10;
+
+  private final int[] owners;
+  private final int[] usual;
+  private final int[] other;
   private final int[] byPartition;
 
   RelayPartitions(RoutingTable routes) {
+    owners = routes.owners();
+    usual = relaysBy(routes.nextHop(), routes);
+    other = relaysBy(routes.otherHop(), routes);
+    byPartition = usual.clone();
+  }
+
+  private static int[] relaysBy(IntUnaryOperator nextHop, RoutingTable routes) {
     int[] owners = routes.owners();
     Map<Integer, List<Integer>> owned = new HashMap<>();
     for (int partition = 0; partition < owners.length; partition++) {
       owned.computeIfAbsent(owners[partition], _ -> new ArrayList<>()).add(partition);
     }
-    byPartition = IntStream.range(0, owners.length).toArray();
+    int[] relays = IntStream.range(0, owners.length).toArray();
     // One owner's rows all go to the same worker of a relay, and the owners are dealt out in turn.
     int[] served = new int[routes.members()];
     for (int owner = 0; owner < routes.members(); owner++) {
-      int hop = routes.nextHop().applyAsInt(owner);
+      int hop = nextHop.applyAsInt(owner);
       List<Integer> there = owned.get(hop);
       if (hop != owner && there != null) {
         int relay = there.get(served[hop]++ % there.size());
-        owned.getOrDefault(owner, List.of()).forEach(partition -> byPartition[partition] = relay);
+        owned.getOrDefault(owner, List.of()).forEach(partition -> relays[partition] = relay);
+      }
+    }
+    return relays;
+  }
+
+  /** Turns rows away from relays that are behind, so that those have more time for their own. */
+  void avoidBacklogs(IntToLongFunction backlogOfMember) {
+    for (int partition = 0; partition < usual.length; partition++) {
+      if (usual[partition] != other[partition]) {
+        long first = backlogOfMember.applyAsLong(owners[usual[partition]]);
+        long second = backlogOfMember.applyAsLong(owners[other[partition]]);
+        boolean isBehind = first > BACKLOG_RATIO * second + BACKLOG_SLACK_BYTES;
+        byPartition[partition] = isBehind ? other[partition] : usual[partition];
       }
     }
   }
@@ -47,7 +77,7 @@ final class RelayPartitions {
   boolean merge(Channel channel) {
     return channel.level() == 0
         && channel.route() instanceof Route.Hashed
-        && (channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
+        && (org.accrete.core.env.Tune.relaysAll || channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
         && !Arrays.equals(byPartition, IntStream.range(0, byPartition.length).toArray());
   }
 }

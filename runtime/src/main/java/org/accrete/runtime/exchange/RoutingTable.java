@@ -11,7 +11,9 @@ import java.util.stream.IntStream;
  * @param owners by partition
  * @param workers how many workers this node has
  * @param nextHop the member that frames for a member go to first
+ * @param otherHop the same by the second-best way
  * @param post sends a frame to a member, which may be this node
+ * @param departures shared by this node's workers
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RoutingTable(
@@ -20,7 +22,9 @@ public record RoutingTable(
     int[] owners,
     int workers,
     IntUnaryOperator nextHop,
-    ObjIntConsumer<byte[]> post) {
+    IntUnaryOperator otherHop,
+    ObjIntConsumer<byte[]> post,
+    Departures departures) {
   /** The members that frames go to directly. */
   int[] neighbours() {
     return IntStream.range(0, members)

@@ -142,9 +142,12 @@ final class EpochEvaluation implements AutoCloseable {
             : context.limits();
     flushPolicy =
         new FlushPolicy(
+            assignment.departures,
+            worker,
             limits,
             assignment.orders.members().size(),
-            (double) partitions.size() / assignment.orders.placement().size());
+            assignment.shareOf(context.self()),
+            context.scheduler().nanos());
     overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
     channels = assignment.fragmentedPlan.channels();
     inbox = assignment.inboxes.get(worker);
@@ -228,17 +231,15 @@ final class EpochEvaluation implements AutoCloseable {
         orders.members().size(),
         assignment.owners(),
         context.workers(),
-        member -> {
-          NodeId hop = context.network().nextHop(orders.members().get(member));
-          return assignment.places().getOrDefault(hop, member);
-        },
+        member -> assignment.placeOf(context.network().nextHop(orders.members().get(member)), member),
+        member -> assignment.placeOf(context.network().otherHop(orders.members().get(member)), member),
         (frame, member) -> {
           if (member == self) {
             assignment.deliver(frame);
           } else {
             context.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
-          }
-        });
+ }
+ }, assignment.departures);
   }
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
@@ -263,7 +264,7 @@ final class EpochEvaluation implements AutoCloseable {
     work += mayFire ? slices.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
-    }
+ } else if (work == 0) { work += outbox.unblock(); }
     work += paging;
     waiting = work == 0;
     counters.effort += work;
@@ -287,9 +288,7 @@ final class EpochEvaluation implements AutoCloseable {
     return outbox.lacksCredit();
   }
 
-  boolean holdsRows() {
-    return flushPolicy.holdsRows();
-  }
+  long nanosToFlush(long nowNanos) { return flushPolicy.nanosToFlush(nowNanos); }
 
   /** A batch adds a hop only if this worker had nothing else to do, so that its delay cost time. */
   private void countHops() {
@@ -433,10 +432,10 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
-    flushPolicy.onWave(wave.circulatingRows());
+    flushPolicy.onWave(wave.circulatingRows(), wave.horizon() != Long.MAX_VALUE);
     spillScheduler.onWave(wave.circulatingRows());
     // No consequence may hide in a buffer while the wave counts batches.
-    outbox.flush();
+    outbox.pack();
     updateReplayProgress();
     if (deltaScheduler.pending() == 0) {
       replay.finish();

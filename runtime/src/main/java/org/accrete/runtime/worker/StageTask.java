@@ -132,9 +132,7 @@ final class StageTask implements AutoCloseable {
         && nowNanos - startedNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
-  boolean holdsRows() {
-    return evaluation != null && evaluation.holdsRows();
-  }
+  long nanosToFlush(long nowNanos) { return evaluation == null ? Long.MAX_VALUE : evaluation.nanosToFlush(nowNanos); }
 
   /** Why the last step found nothing to do. */
   Activity causeOfWaiting() {

@@ -165,10 +165,13 @@ public final class Worker implements Agent {
   public long maxSleepNanos() {
     if (resting) {
       return Math.max(1, throttle.restNanos(context.scheduler().nanos()));
-    } else if (tasks.stream().anyMatch(scheduled -> scheduled.task.holdsRows())) {
-      return FlushPolicy.longestWaitNanos(context.limits());
     }
-    return tasks.isEmpty() ? 1_000_000_000L : Agent.super.maxSleepNanos();
+    long sleepNanos = tasks.isEmpty() ? 1_000_000_000L : Agent.super.maxSleepNanos();
+    long nowNanos = context.scheduler().nanos();
+    for (ScheduledTask scheduled : tasks) {
+      sleepNanos = Math.min(sleepNanos, scheduled.task.nanosToFlush(nowNanos));
+    }
+    return sleepNanos;
   }
 
   private int runNextTask() {

@@ -102,8 +102,7 @@ class LargeClusterHeapTest {
             NODES,
             IntStream.range(0, NODES).toArray(),
             2,
-            hop -> hop,
-            post);
+            hop -> hop, hop -> hop, post, new Departures(List.of(() -> {}, () -> {})));
     Outbox outbox =
         new Outbox(
             CHANNELS,

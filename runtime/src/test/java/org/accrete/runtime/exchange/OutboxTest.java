@@ -104,8 +104,8 @@ class OutboxTest {
             1,
             new int[partitions],
             1,
-            member -> member,
-            (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox));
+            member -> member, member -> member,
+            (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox), new Departures(List.of(() -> {})));
     return new Outbox(
         channels,
         routes,

@@ -39,7 +39,7 @@ class RelayPartitionsTest {
 
   private static RelayPartitions relays(IntUnaryOperator nextHop, int... owners) {
     return new RelayPartitions(
-        new RoutingTable(new FrameCodec.Header(1, 1, 0, 0), 4, owners, 1, nextHop, (_, _) -> {}));
+        new RoutingTable(new FrameCodec.Header(1, 1, 0, 0), 4, owners, 1, nextHop, nextHop, (_, _) -> {}, new Departures(List.of(() -> {}))));
   }
 
   private static Channel channel(Store.Merge merge) {

@@ -195,9 +195,10 @@ final class PeerLink {
    * the budget.
    */
   private void restAfter(int bytes) {
+    if (!org.accrete.core.env.Tune.budget) { return; }
     long longestNanos = shared.watcher().longestRestNanos();
     if (shared.watcher().limitsPackets()) {
-      coalescer.wrote(bytes, shared.budget().spend(wroteAtNanos), longestNanos);
+      coalescer.wrote(bytes, shared.budget().spend(wroteAtNanos), org.accrete.core.env.Tune.rests ? longestNanos : 0);
     } else {
       coalescer.wrote(bytes, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0, 0);
     }
