@@ -83,6 +83,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
 | [stages as tasks](decisions/stages-as-tasks.md) | Why a large stage without recursion runs as a load does, and when it does not |
 | [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
+| [departures](decisions/departures.md) | Holding rows at the node, for half of its share, and going round a slow relay |
 | [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [staging and last copies](decisions/staging-and-last-copies.md) | Why staging left machines idle, and when a stand-in is worth its bytes |
 | [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |

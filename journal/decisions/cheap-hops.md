@@ -1,5 +1,7 @@
 # Few packets for each hop
 
+[A later entry](departures.md) replaces the wait of 2 ms, and the flush at every wave.
+
 ## The problem
 
 A worker flushed whenever it ran out of work. Each small packet woke other workers, which flushed smaller ones. On 8 machines, shortest paths through 900 layers counted 28,000 hops, and packets took about 40% of the processors.

@@ -78,6 +78,17 @@ class RouterTest {
   }
 
   @Test
+  void theOtherHopIsTheOtherCornerIfThatIsUp() {
+    form(16);
+    Router router = requireNonNull(routers.get(members.getFirst()));
+    assertEquals(members.get(12), router.otherHop(members.getLast()));
+    assertEquals(members.get(3), router.otherHop(members.get(3)));
+    up.remove(members.get(12));
+    router.update(members, up, 16);
+    assertEquals(members.get(3), router.otherHop(members.getLast()));
+  }
+
+  @Test
   void aSmallClusterSendsDirectly() {
     form(4);
     assertEquals(3, mostLinksAfterExchange(Traffic.FACTS, 8));

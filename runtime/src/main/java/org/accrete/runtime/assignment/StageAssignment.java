@@ -1,5 +1,4 @@
 package org.accrete.runtime.assignment;
-import org.accrete.runtime.exchange.Departures;
 
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
 import org.accrete.runtime.components.BroadcastTables;
 import org.accrete.runtime.components.RecentComponents;
+import org.accrete.runtime.exchange.Departures;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -106,7 +106,7 @@ public final class StageAssignment {
     symbols = stageSymbols.dictionary;
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;
- departures = before.departures;
+      departures = before.departures;
       workerOf = before.workerOf;
       owners = before.owners;
     } else {
@@ -119,7 +119,7 @@ public final class StageAssignment {
           assignToWorkers(
               replicas -> replicas.owner().equals(self), new int[inboxes.size()], before);
       owners = ownersAmongMembers();
- departures = new Departures(wakers);
+      departures = new Departures(wakers);
     }
     standbyWorkerOf =
         assignToWorkers(

@@ -1,7 +1,7 @@
 package org.accrete.runtime.exchange;
-import java.util.BitSet;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
@@ -94,13 +94,12 @@ final class CreditWindows {
 
   /** Hands over the credit that is owed to those members, to whom frames are going anyway. */
   void repayAlongside(BitSet members, ObjIntConsumer<CreditKey> repay) {
-    owed.forEach(
-        (key, debt) -> {
-          if (debt[0] > returnBytes / RIDES_PER_RETURN && members.get(key.member())) {
-            repay.accept(key, debt[0]);
-            debt[0] = 0;
-          }
-        });
+    owed.forEach((key, debt) -> {
+      if (debt[0] > returnBytes / RIDES_PER_RETURN && members.get(key.member())) {
+        repay.accept(key, debt[0]);
+        debt[0] = 0;
+      }
+    });
   }
 
   /** Whether production may be stopped until this member returns credit. */

@@ -54,7 +54,7 @@ public final class Departures {
 
   /** Begins a departure, or has the caller join the one that has begun. */
   public synchronized void call(int caller) {
-    boolean begins = awaited.isEmpty() && org.accrete.core.env.Tune.together;
+    boolean begins = awaited.isEmpty();
     for (int worker = 0; worker < wakers.size(); worker++) {
       if (worker == caller || (begins && heldRows.get(worker) > 0)) {
         awaited.set(worker);

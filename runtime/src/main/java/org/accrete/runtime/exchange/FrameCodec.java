@@ -1,8 +1,8 @@
 package org.accrete.runtime.exchange;
-import java.util.List;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;

@@ -164,7 +164,7 @@ final class FrameWriter {
   int flush() {
     int written = writeDeferred();
     credits.settle(this::writeCredit);
-    if (!started.isEmpty() && org.accrete.core.env.Tune.creditRides) {
+    if (!started.isEmpty()) {
       credits.repayAlongside(started, this::writeCredit);
     }
     int posted = started.cardinality();

@@ -248,7 +248,7 @@ public final class Outbox implements RowSender, AutoCloseable {
     pack();
     rowsFlushed = frameWriter.rowsWritten;
     int frames = frameWriter.flush();
-    if (frames > 0 && org.accrete.core.env.Tune.detours) {
+    if (frames > 0) {
       relays.avoidBacklogs(credits::unmergedAt);
     }
     return frames;

@@ -1,12 +1,12 @@
 package org.accrete.runtime.exchange;
-import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
@@ -19,7 +19,9 @@ import org.accrete.core.plan.Store;
  * transit like any others: they keep their generation, and are counted at each hop.
  */
 final class RelayPartitions {
-  /** A relay is avoided while it has this many times the other's backlog, and so many bytes more. */
+  /**
+   * A relay is avoided while it has this many times the other's backlog, and so many bytes more.
+   */
   private static final int BACKLOG_RATIO = 2;
 
   private static final int BACKLOG_SLACK_BYTES = 16 << 10;
@@ -77,7 +79,7 @@ final class RelayPartitions {
   boolean merge(Channel channel) {
     return channel.level() == 0
         && channel.route() instanceof Route.Hashed
-        && (org.accrete.core.env.Tune.relaysAll || channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
+        && (channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
         && !Arrays.equals(byPartition, IntStream.range(0, byPartition.length).toArray());
   }
 }

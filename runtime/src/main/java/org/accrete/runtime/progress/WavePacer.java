@@ -7,6 +7,7 @@ package org.accrete.runtime.progress;
 final class WavePacer {
   private static final int AGE_PER_GAP = 100;
   private static final int AGE_PER_CROWDED_GAP = 16;
+  private static final int LEAST_GAPS_PER_GREATEST = 8;
   private static final long FIRST_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long LAST_TIMEOUT_NANOS = 16 * FIRST_TIMEOUT_NANOS;
 
@@ -21,7 +22,8 @@ final class WavePacer {
 
   WavePacer(long generationNanos, int members, long nowNanos) {
     leastGapNanos = generationNanos / 200 * (1 + members / 8);
-    greatestGapNanos = Math.max(leastGapNanos, generationNanos / 8);
+    greatestGapNanos =
+        Math.clamp(LEAST_GAPS_PER_GREATEST * leastGapNanos, generationNanos / 8, generationNanos);
     greatestCrowdedGapNanos = 3 * generationNanos;
     nextNanos = nowNanos;
   }

@@ -1,6 +1,6 @@
 package org.accrete.runtime.schedule;
 
-import org.accrete.core.env.Tune;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.runtime.exchange.Departures;
 import org.accrete.runtime.port.RuntimeLimits;
 
@@ -10,14 +10,17 @@ import org.accrete.runtime.port.RuntimeLimits;
  *
  * <p>A flush is a packet to every node. If a worker flushed whenever it ran out of work, each
  * packet would lead to several smaller ones, until the processors did little else. So a node holds
- * its rows until they are most of its share of all that <em>circulate</em>: those that are in
- * transit or due to fire anywhere, as the last wave counted them. A wide frontier thus takes a few
- * flushes for each step of the recursion, and a thin one is never held back. When rows pile up at a
- * slow node, the others take longer to gather their share, so it gets fewer and larger frames.
+ * its rows until they are half of its share of all that <em>circulate</em>: those that are in
+ * transit or due to fire anywhere, as the last wave counted them. The other half keeps the cluster
+ * busy. A wide frontier thus takes a few flushes for each step of the recursion, and a thin one is
+ * never held back. When rows pile up at a slow node, the others take longer to gather their share,
+ * so it gets fewer and larger frames.
  */
 public final class FlushPolicy {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
+
+  private static final double SHARE_HELD = 0.5;
 
   /** The longest wait is this fraction of the shortest generation, for each member. */
   private static final int WAITS_PER_GENERATION = 50;
@@ -37,7 +40,7 @@ public final class FlushPolicy {
   private long budgetSinceFlush;
   private long wantedRows;
   private boolean holds;
-  private boolean hurries;
+
   private long deadlineNanos;
 
   /** The worker's node has this {@code share} of all partitions. */
@@ -52,41 +55,42 @@ public final class FlushPolicy {
     this.worker = worker;
     this.share = share;
     startNanos = nowNanos;
-    budgetPerFlush = (long) STEPS_PER_FLUSH * limits.stepRows();
+    // With relays, a flush takes few links.
+    int steps = STEPS_PER_FLUSH * (ClusterSize.hasManyDirectLinks(members) ? members / 2 : 1);
+    budgetPerFlush = (long) steps * limits.stepRows();
     leastWaitNanos = limits.generationNanos() / WAITS_PER_GENERATION;
     longestWaitNanos = leastWaitNanos * Math.min(members, MOST_MEMBERS_WAITED_FOR);
   }
 
   /**
-   * A wave says how many rows circulate. If it also bounds the ranks that may fire, the rows that
-   * are held may be what everybody is waiting for.
+   * Whether to flush now that a wave has said how many rows circulate. If it also bounds the ranks
+   * that may fire, the rows that are held may be what everybody is waiting for.
    */
-  public void onWave(long circulatingRows, boolean boundsRanks) {
-    wantedRows = (long) (Tune.share * share * (double) circulatingRows);
-    hurries = boundsRanks || Tune.wavesFlush;
+  public boolean isDueAtWave(
+      long circulatingRows, boolean boundsRanks, long bufferedRows, long nowNanos) {
+    wantedRows = (long) (SHARE_HELD * share * (double) circulatingRows);
+    return decide(true, boundsRanks ? 0 : wantedRows, bufferedRows, nowNanos);
   }
 
   /** Whether to flush now, after a step that had this budget. */
   public boolean isDue(int budgetRows, boolean idle, long bufferedRows, long nowNanos) {
     budgetSinceFlush += budgetRows;
+    return decide(idle || budgetSinceFlush >= budgetPerFlush, wantedRows, bufferedRows, nowNanos);
+  }
+
+  /** The wait begins when the rows would first have left, had they been enough. */
+  private boolean decide(boolean isOccasion, long enoughRows, long bufferedRows, long nowNanos) {
     departures.hold(worker, bufferedRows);
-    if (bufferedRows > 0 && !holds) {
+    if (isOccasion && bufferedRows > 0 && !holds) {
       holds = true;
       long ofAge = (nowNanos - startNanos) / AGE_PER_WAIT;
       deadlineNanos = nowNanos + Math.clamp(ofAge, leastWaitNanos, longestWaitNanos);
-      if (Tune.capMicros >= 0) {
-        deadlineNanos = nowNanos + Tune.capMicros * 1000;
-      }
     }
-    boolean mayGo = idle || budgetSinceFlush >= budgetPerFlush;
     if (holds
-        && (hurries
-            || nowNanos - deadlineNanos >= 0
-            || (mayGo && departures.heldRows() >= wantedRows))) {
+        && (nowNanos - deadlineNanos >= 0 || (isOccasion && departures.heldRows() >= enoughRows))) {
       departures.call(worker);
     }
-    hurries = false;
-    boolean due = departures.awaits(worker) || (mayGo && !holds);
+    boolean due = departures.awaits(worker) || (isOccasion && !holds);
     holds &= !due;
     budgetSinceFlush = due ? 0 : budgetSinceFlush;
     return due;

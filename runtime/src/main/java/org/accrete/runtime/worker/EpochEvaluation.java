@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.accrete.core.env.Network;
-import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Store;
@@ -231,15 +230,18 @@ final class EpochEvaluation implements AutoCloseable {
         orders.members().size(),
         assignment.owners(),
         context.workers(),
-        member -> assignment.placeOf(context.network().nextHop(orders.members().get(member)), member),
-        member -> assignment.placeOf(context.network().otherHop(orders.members().get(member)), member),
+        member ->
+            assignment.placeOf(context.network().nextHop(orders.members().get(member)), member),
+        member ->
+            assignment.placeOf(context.network().otherHop(orders.members().get(member)), member),
         (frame, member) -> {
           if (member == self) {
             assignment.deliver(frame);
           } else {
             context.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
- }
- }, assignment.departures);
+          }
+        },
+        assignment.departures);
   }
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
@@ -264,7 +266,9 @@ final class EpochEvaluation implements AutoCloseable {
     work += mayFire ? slices.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
- } else if (work == 0) { work += outbox.unblock(); }
+    } else if (work == 0) {
+      work += outbox.unblock();
+    }
     work += paging;
     waiting = work == 0;
     counters.effort += work;
@@ -288,7 +292,9 @@ final class EpochEvaluation implements AutoCloseable {
     return outbox.lacksCredit();
   }
 
-  long nanosToFlush(long nowNanos) { return flushPolicy.nanosToFlush(nowNanos); }
+  long nanosToFlush(long nowNanos) {
+    return flushPolicy.nanosToFlush(nowNanos);
+  }
 
   /** A batch adds a hop only if this worker had nothing else to do, so that its delay cost time. */
   private void countHops() {
@@ -432,8 +438,12 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
-    flushPolicy.onWave(wave.circulatingRows(), wave.horizon() != Long.MAX_VALUE);
     spillScheduler.onWave(wave.circulatingRows());
+    boolean boundsRanks = wave.horizon() != Long.MAX_VALUE;
+    if (flushPolicy.isDueAtWave(
+        wave.circulatingRows(), boundsRanks, outbox.rowsSinceFlush(), nowNanos)) {
+      outbox.flush();
+    }
     // No consequence may hide in a buffer while the wave counts batches.
     outbox.pack();
     updateReplayProgress();

@@ -132,7 +132,9 @@ final class StageTask implements AutoCloseable {
         && nowNanos - startedNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
-  long nanosToFlush(long nowNanos) { return evaluation == null ? Long.MAX_VALUE : evaluation.nanosToFlush(nowNanos); }
+  long nanosToFlush(long nowNanos) {
+    return evaluation == null ? Long.MAX_VALUE : evaluation.nanosToFlush(nowNanos);
+  }
 
   /** Why the last step found nothing to do. */
   Activity causeOfWaiting() {

@@ -21,7 +21,6 @@ import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
-import org.accrete.runtime.schedule.FlushPolicy;
 import org.accrete.runtime.schedule.LongQueryThrottle;
 
 /**

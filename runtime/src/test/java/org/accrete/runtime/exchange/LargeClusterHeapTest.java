@@ -102,7 +102,10 @@ class LargeClusterHeapTest {
             NODES,
             IntStream.range(0, NODES).toArray(),
             2,
-            hop -> hop, hop -> hop, post, new Departures(List.of(() -> {}, () -> {})));
+            hop -> hop,
+            hop -> hop,
+            post,
+            new Departures(List.of(() -> {}, () -> {})));
     Outbox outbox =
         new Outbox(
             CHANNELS,

@@ -104,8 +104,10 @@ class OutboxTest {
             1,
             new int[partitions],
             1,
-            member -> member, member -> member,
-            (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox), new Departures(List.of(() -> {})));
+            member -> member,
+            member -> member,
+            (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox),
+            new Departures(List.of(() -> {})));
     return new Outbox(
         channels,
         routes,

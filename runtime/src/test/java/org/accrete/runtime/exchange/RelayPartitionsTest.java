@@ -37,9 +37,27 @@ class RelayPartitionsTest {
     assertFalse(relays(member -> member, 0, 1, 2, 3).merge(channel(Store.Merge.MAX)));
   }
 
+  @Test
+  void rowsTurnAtTheOtherCornerOnlyWhileTheirRelayIsFarBehind() {
+    RelayPartitions relays = relays(RelayPartitionsTest::inSquare, 0, 1, 2, 3);
+    relays.avoidBacklogs(member -> member == 1 ? 100_000 : 10_000);
+    assertArrayEquals(new int[] {0, 1, 2, 2}, relays.byPartition());
+    relays.avoidBacklogs(member -> member == 1 ? 100_000 : 60_000);
+    assertArrayEquals(new int[] {0, 1, 2, 1}, relays.byPartition());
+  }
+
   private static RelayPartitions relays(IntUnaryOperator nextHop, int... owners) {
+    IntUnaryOperator otherHop = member -> nextHop.applyAsInt(member) == member ? member : 2;
     return new RelayPartitions(
-        new RoutingTable(new FrameCodec.Header(1, 1, 0, 0), 4, owners, 1, nextHop, nextHop, (_, _) -> {}, new Departures(List.of(() -> {}))));
+        new RoutingTable(
+            new FrameCodec.Header(1, 1, 0, 0),
+            4,
+            owners,
+            1,
+            nextHop,
+            otherHop,
+            (_, _) -> {},
+            new Departures(List.of(() -> {}))));
   }
 
   private static Channel channel(Store.Merge merge) {

@@ -20,18 +20,18 @@ class FlushPolicyTest {
 
   @Test
   void aThinFrontierIsSentAtOnce() {
-    policy.onWave(20, false);
+    policy.isDueAtWave(20, false, 0, 0);
     assertTrue(policy.isDue(1, true, 1, 0));
     assertEquals(0, wakes);
   }
 
   @Test
-  void aWideFrontierIsSentOnceTheNodeHoldsMostOfItsShare() {
-    policy.onWave(20_000, false);
-    sibling.onWave(20_000, false);
+  void aWideFrontierIsSentOnceTheNodeHoldsHalfOfItsShare() {
+    policy.isDueAtWave(20_000, false, 0, 0);
+    sibling.isDueAtWave(20_000, false, 0, 0);
     assertFalse(sibling.isDue(1, true, 500, 0));
-    assertFalse(policy.isDue(1, true, 999, 0));
-    assertTrue(policy.isDue(1, true, 1_000, 0));
+    assertFalse(policy.isDue(1, true, 499, 0));
+    assertTrue(policy.isDue(1, true, 500, 0));
     assertEquals(1, wakes);
     assertTrue(sibling.isDue(1, false, 500, 0));
     assertEquals(Long.MAX_VALUE, sibling.nanosToFlush(0));
@@ -53,17 +53,21 @@ class FlushPolicyTest {
   }
 
   @Test
-  void onlyAWaveThatBoundsRanksSendsHeldRows() {
-    policy.onWave(20_000, false);
+  void aWaveThatBoundsRanksSendsHeldRows() {
+    policy.isDueAtWave(20_000, false, 0, 0);
     assertFalse(policy.isDue(1, true, 5, 0));
-    policy.onWave(20_000, false);
-    assertFalse(policy.isDue(1, true, 5, 1));
-    policy.onWave(20_000, true);
-    assertTrue(policy.isDue(1, false, 5, 2));
+    assertFalse(policy.isDueAtWave(20_000, false, 5, 1));
+    assertTrue(policy.isDueAtWave(20_000, true, 5, 2));
+  }
+
+  @Test
+  void aWaveThatFindsTheFrontierShrunkSendsHeldRows() {
+    assertFalse(policy.isDueAtWave(20_000, false, 5, 0));
+    assertTrue(policy.isDueAtWave(100, false, 5, 1));
   }
 
   private void assertHeldFor(long waitNanos, long fromNanos) {
-    policy.onWave(20_000, false);
+    policy.isDueAtWave(20_000, false, 0, 0);
     assertFalse(policy.isDue(1, true, 5, fromNanos));
     assertEquals(waitNanos, policy.nanosToFlush(fromNanos));
     assertFalse(policy.isDue(1, true, 6, fromNanos + waitNanos - 1));

@@ -74,6 +74,7 @@ final class PeerLink {
   private final WriteCoalescer coalescer;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
+  private final AtomicBoolean relays = new AtomicBoolean();
   private volatile @Nullable Channel channel;
   private boolean dialling;
   private volatile boolean authenticated;
@@ -94,6 +95,9 @@ final class PeerLink {
   }
 
   void send(Traffic traffic, byte[] frame) {
+    if (traffic == Traffic.RELAYED) {
+      relays.set(true);
+    }
 
     if (!queue.offer(traffic, frame) && !SendQueue.isSheddable(traffic)) {
       overflowed.set(true);
@@ -190,15 +194,15 @@ final class PeerLink {
   }
 
   /**
-   * While the workers have time to spare, a query is waiting for hops. Then facts are held back
-   * only in a cluster with so many links that their packets would take the processors, and only for
-   * the budget.
+   * Workers gather their own rows, so links only keep to the budget, and while the workers have
+   * time to spare only in a cluster with relays. But a relay gets its frames one sender at a time,
+   * so a busy node's link rests after frames that are relayed as bytes.
    */
   private void restAfter(int bytes) {
-    if (!org.accrete.core.env.Tune.budget) { return; }
     long longestNanos = shared.watcher().longestRestNanos();
     if (shared.watcher().limitsPackets()) {
-      coalescer.wrote(bytes, shared.budget().spend(wroteAtNanos), org.accrete.core.env.Tune.rests ? longestNanos : 0);
+      coalescer.wrote(
+          bytes, shared.budget().spend(wroteAtNanos), relays.getAndSet(false) ? longestNanos : 0);
     } else {
       coalescer.wrote(bytes, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0, 0);
     }

@@ -25,7 +25,11 @@ final class WorkerFlaws {
               seeds(n -> RandomScenario.withFaults(4 * n)),
               edit(
                   "EpochEvaluation",
-                  "outbox.flush(); updateReplayProgress();",
+                  "outbox.rowsSinceFlush(), nowNanos)) { outbox.flush(); }",
+                  "outbox.rowsSinceFlush(), nowNanos)) {}"),
+              edit(
+                  "EpochEvaluation",
+                  "outbox.pack(); updateReplayProgress();",
                   "updateReplayProgress();"),
               edit(
                   "EpochEvaluation",
