@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -116,6 +117,11 @@ public final class PassGraph {
   /** The columns of the rows that the pass pulls. */
   public List<Type> types(int pass) {
     return pass == scan() ? List.of() : fragmented.channels().get(pass).types();
+  }
+
+  /** How the rows that the pass pulls are shared among its tasks. */
+  Route route(int pass) {
+    return pass == scan() ? new Route.Anywhere() : fragmented.channels().get(pass).route();
   }
 
   /** The passes that this one leaves runs for. */

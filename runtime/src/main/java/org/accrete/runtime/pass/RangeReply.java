@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.ByteSink;
-import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
@@ -132,7 +132,9 @@ final class RangeReply implements AutoCloseable {
     // An earlier piece may have failed half way.
     columns.truncate(pieceBytes);
     for (int column = 0; rows > 0 && column < vector.length; column++) {
-      ColumnCodec.write(columns, types.get(column), vector[column], rows, symbols.dictionary());
+      boolean areKeys = pass.route().equals(new Route.Hashed(List.of(column)));
+      RunLengthCodec.writeTightly(
+          columns, types.get(column), vector[column], rows, symbols.dictionary(), areKeys);
     }
     pieces.add(
         new RangeMessage.Piece(

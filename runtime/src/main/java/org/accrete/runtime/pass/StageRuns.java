@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.EvaluationError;
-import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.Part;
@@ -90,7 +89,7 @@ final class StageRuns {
         order.analyst(),
         new RunSchema(
             graph.types(pass), store.flatMap(Store::seal).map(Seal::key).orElse(List.of())),
-        store.map(Store::route).orElse(new Route.Anywhere()),
+        graph.route(pass),
         partitions,
         making.slices(),
         IntStream.range(0, graph.producers(pass).size() * partitions)

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
@@ -186,7 +187,7 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
         for (int column = 0; column < vector.length; column++) {
           vector[column] =
               vector[column].length < piece.rows() ? new long[piece.rows()] : vector[column];
-          ColumnCodec.read(
+          RunLengthCodec.read(
               columns,
               pass.schema().types().get(column),
               vector[column],
