@@ -43,13 +43,13 @@ record GalaxyCatalogue(long trees) {
           GalaxyCatalogue::snapshot,
           halo -> mass(halo, 1),
           GalaxyCatalogue::host),
-      // One halo in four has no stars.
+      // One halo in seven has no stars. Seven divides no tree, so every snapshot has some.
       relation(
           "stellar halo mass",
-          haloes * 3 / 4,
+          haloes * 6 / 7,
           1,
-          row -> id(row * 4 / 3),
-          row -> mass(row * 4 / 3, 0.01)),
+          row -> id(row * 7 / 6),
+          row -> mass(row * 7 / 6, 0.01)),
       relation("velocity halo vmax", haloes, 1, GalaxyCatalogue::id, halo -> mass(halo, 0.1)),
       relation(
           "scale snapshot factor",

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
 import org.accrete.client.api.QueryStatus;
+import org.accrete.core.plan.FusedPlan;
 import org.accrete.workloads.direct.OutputDigest;
 
 /**
@@ -45,8 +46,11 @@ final class GalaxyQuestions {
         - 1;
   }
 
-  /** Submits the question, waits for its answer, and fetches every row. */
-  void ask(Client client, String program, long tree) {
+  /**
+   * Submits the question, waits for its answer, and fetches every row. Says whether it was a small
+   * query.
+   */
+  boolean ask(Client client, String program, long tree) {
     QueryStatus status = await(client, program, List.of(tree));
     status
         .outputs()
@@ -56,6 +60,7 @@ final class GalaxyQuestions {
     var earlier =
         answers.computeIfAbsent(program, _ -> new ConcurrentHashMap<>()).put(tree, answer);
     requireEqual(program, answer, earlier == null ? answer : earlier);
+    return status.stages().getLast().title().endsWith(FusedPlan.TITLE_ENDING);
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.accrete.client.Client;
 import org.accrete.client.api.ClusterStatus.Member;
 
@@ -35,13 +36,37 @@ final class GalaxyScenario {
   private static final int ROUNDS_TO_INDEX = 2;
 
   private static final int ANALYSTS = 40;
-  private static final int STEADY_PER_SECOND = 20;
+
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** On few cores the questions alone would be an overload, whatever the nodes did. */
+  private static final int STEADY_PER_SECOND = CORES >= 8 ? 20 : CORES;
+
   private static final int HEAVY_QUERIES = 2;
   private static final long MOST_HEAVY_EDGES = 20_000_000;
   private static final Duration PHASE = Duration.ofSeconds(5);
 
+  private static final double SILENT_SECONDS = 9;
+
+  /**
+   * What happens beside the heavy queries. Noise spares the leader, whose silence is an election.
+   */
+  private enum Trouble {
+    NONE(""),
+    NOISE(", on noisy nodes"),
+    SILENCE(", each node but the leader silent in turn"),
+    LEADER(", the leader lost");
+
+    final String title;
+
+    Trouble(String title) {
+      this.title = title;
+    }
+  }
+
   private final ScenarioContext context;
   private final Duration phase;
+  private final List<String> small = new ArrayList<>();
   private final List<Client> analysts = new ArrayList<>();
 
   GalaxyScenario(ScenarioContext context) {
@@ -62,17 +87,25 @@ final class GalaxyScenario {
     for (int number = 0; number < ANALYSTS + HEAVY_QUERIES; number++) {
       analysts.add(context.analyst(number));
     }
-    for (int round = 0; round < ROUNDS_TO_INDEX; round++) {
-      PROGRAMS.forEach(
-          program -> questions.ask(analysts.getFirst(), program, questions.freshTree()));
+    for (String program : PROGRAMS) {
+      if (IntStream.rangeClosed(0, ROUNDS_TO_INDEX)
+          .anyMatch(_ -> questions.ask(analysts.getFirst(), program, questions.freshTree()))) {
+        small.add(program);
+      } else {
+        context.note(program, "runs in stages every time, and is LEFT OUT of what follows");
+      }
     }
     oneAtATime(questions, "new nodes");
-    crowd(questions, "warming up");
-    crowd(questions, "warm");
+    if (context.includes("crowd")) {
+      crowd(questions, "warming up");
+      crowd(questions, "warm");
+    }
     oneAtATime(questions, "warm");
-    besideHeavyQueries(questions, heavy, false);
-    if (context.losing()) {
-      besideHeavyQueries(questions, heavy, true);
+    for (Trouble trouble : Trouble.values()) {
+      if (context.includes(trouble.name().toLowerCase(Locale.ROOT))
+          && (trouble == Trouble.NONE || context.losing())) {
+        besideHeavyQueries(questions, heavy, trouble);
+      }
     }
     context.testbed().awaitHealth();
     context.note(
@@ -84,7 +117,7 @@ final class GalaxyScenario {
     Map<String, List<Long>> nanos = new LinkedHashMap<>();
     long end = System.nanoTime() + phase.toNanos() / 2;
     do {
-      for (String program : PROGRAMS) {
+      for (String program : small) {
         long start = System.nanoTime();
         questions.ask(analysts.getFirst(), program, questions.freshTree());
         nanos.computeIfAbsent(program, _ -> new ArrayList<>()).add(System.nanoTime() - start);
@@ -114,15 +147,22 @@ final class GalaxyScenario {
   }
 
   /** Questions are due at a steady rate, and each is timed from when it was due. */
-  private void besideHeavyQueries(
-      GalaxyQuestions questions, CheckedQuery heavy, boolean losesLeader)
+  private void besideHeavyQueries(GalaxyQuestions questions, CheckedQuery heavy, Trouble trouble)
       throws IOException, InterruptedException {
-    Member leader =
-        context.testbed().awaitHealth().stream().filter(Member::leader).findAny().orElseThrow();
+    List<Member> members = context.testbed().awaitHealth();
+    Member leader = members.stream().filter(Member::leader).findAny().orElseThrow();
+    List<ProcessHandle> others =
+        members.stream()
+            .filter(each -> !each.leader())
+            .flatMap(each -> ProcessHandle.of(each.pid()).stream())
+            .toList();
+    boolean losesLeader = trouble == Trouble.LEADER;
+    List<NoiseSchedule.Stop> stops = stops(trouble, others.size());
+    double lastStop = stops.stream().mapToDouble(NoiseSchedule.Stop::to).max().orElse(0);
     Queue<Long> nanos = new ConcurrentLinkedQueue<>();
     Queue<Double> heavySeconds = new ConcurrentLinkedQueue<>();
     long begin = System.nanoTime();
-    long end = begin + phase.toNanos();
+    long end = begin + Math.max(phase.toNanos(), (long) (lastStop * 1e9));
     long gap = TimeUnit.SECONDS.toNanos(1) / STEADY_PER_SECOND;
     List<Callable<Boolean>> people = new ArrayList<>();
     for (Client analyst : analysts.subList(0, ANALYSTS)) {
@@ -151,7 +191,7 @@ final class GalaxyScenario {
         return true;
       });
     }
-    try {
+    try (NoisePlayer _ = new NoisePlayer(others, stops)) {
       ScenarioContext.together(people);
     } finally {
       if (losesLeader) {
@@ -159,14 +199,27 @@ final class GalaxyScenario {
       }
     }
     context.note(
-        "beside heavy queries" + (losesLeader ? ", the leader lost" : ""),
+        "beside heavy queries" + trouble.title,
         "%s; heavy ones %.1f s",
         describe(nanos),
         heavySeconds.stream().mapToDouble(each -> each).average().orElseThrow());
   }
 
-  private static String anyProgram() {
-    return PROGRAMS.get(ThreadLocalRandom.current().nextInt(PROGRAMS.size()));
+  private List<NoiseSchedule.Stop> stops(Trouble trouble, int nodes) {
+    return switch (trouble) {
+      case NONE, LEADER -> List.of();
+      case NOISE -> NoiseSchedule.draw(context.seed(), nodes, 3.0 * phase.toSeconds());
+      case SILENCE ->
+          IntStream.range(0, nodes)
+              .mapToObj(node ->
+                  new NoiseSchedule.Stop(
+                      node, (2 * node + 1) * SILENT_SECONDS, (2 * node + 2) * SILENT_SECONDS))
+              .toList();
+    };
+  }
+
+  private String anyProgram() {
+    return small.get(ThreadLocalRandom.current().nextInt(small.size()));
   }
 
   private static String describe(Collection<Long> nanos) {

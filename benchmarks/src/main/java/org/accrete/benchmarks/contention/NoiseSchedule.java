@@ -32,7 +32,7 @@ final class NoiseSchedule {
           IntStream.range(0, nodes).boxed().collect(Collectors.toCollection(ArrayList::new));
       others.removeAll(slow);
       Collections.shuffle(others, slowness);
-      slow = others.subList(0, slowness.nextInt(1, 3));
+      slow = others.subList(0, Math.min(others.size(), slowness.nextInt(1, 3)));
       for (int node : slow) {
         double speed = slowness.nextDouble(0.15, 0.5);
         for (double at = from; at < to; ) {
