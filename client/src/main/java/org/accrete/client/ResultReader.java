@@ -14,6 +14,11 @@ import org.accrete.core.rows.IoDirective;
 
 /** The rows of one output relation, as they stand in an answer or in a snapshot. */
 public final class ResultReader {
+  /**
+   * A page of so few rows is cheap, so a second node is asked for it as soon as the first is late.
+   */
+  private static final int MOST_CHEAP_ROWS = 4_096;
+
   private final ClusterConnection connection;
   private final String path;
   private final OutputInfo output;
@@ -76,7 +81,9 @@ public final class ResultReader {
     for (long from = (long) page * OutputInfo.PAGE_ROWS; from < end; ) {
       ApiRequest request = ApiRequest.get(path + "from=" + from + "&limit=" + (end - from));
       RowBlock block =
-          RowBlock.decode(connection.call(request.asCostly(), page), new SymbolDictionary());
+          RowBlock.decode(
+              connection.call(output.rows() > MOST_CHEAP_ROWS ? request.asCostly() : request, page),
+              new SymbolDictionary());
       blocks.accept(block);
       // The count of all rows reports a page that was empty too soon.
       from = block.rows() == 0 ? end : from + block.rows();

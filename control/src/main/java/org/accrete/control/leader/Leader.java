@@ -109,7 +109,8 @@ public final class Leader {
             replicaTracker,
             rebalancer,
             datasets,
-            passes);
+            passes,
+            () -> membership().silentMembers());
     saves = new SavedRelations(workingState, datasets);
     tags = new Tags(workingState, datasets);
     replication = new ReplicationPolicy(workingState, replicaTracker);

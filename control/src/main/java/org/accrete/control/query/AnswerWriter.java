@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  * if two hosts that the placement names have synced that part in the present epoch. The table's id
  * is committed before any file has it, so no other leader's file can have the same name.
  *
- * <p>It also waits for the partition's cold replicas, unless they are sick, nearly full or late. If
- * one turns out late, the file is written again, to a partition without that node if there is one.
+ * <p>It also waits for the partition's cold replicas, unless they are sick, silent, nearly full or
+ * late. If one turns out late, the file is written again, to a partition without that node if there
+ * is one.
  */
 public final class AnswerWriter {
   /** A table's list of files is logged again with each file. */
@@ -76,11 +78,15 @@ public final class AnswerWriter {
           && !coldCopies.values().stream().allMatch(Future::isDone);
     }
 
-    /** A cold replica is late only if it takes twice as long as the others did. */
-    boolean isOver(long nowMillis) {
+    /** A cold replica is late only if it is silent, or takes twice as long as the others did. */
+    boolean isOver(long nowMillis, Set<NodeId> silent) {
       return awaitsColdCopies()
-          ? nowMillis - sinceMillis
-              > 2 * Math.max(FIRST_PATIENCE_MILLIS, syncedAtMillis.getNow(nowMillis) - sinceMillis)
+          ? coldCopies.entrySet().stream()
+                  .anyMatch(copy -> !copy.getValue().isDone() && silent.contains(copy.getKey()))
+              || nowMillis - sinceMillis
+                  > 2
+                      * Math.max(
+                          FIRST_PATIENCE_MILLIS, syncedAtMillis.getNow(nowMillis) - sinceMillis)
           : part.isDone() || nowMillis > sinceMillis + patienceMillis;
     }
   }
@@ -157,8 +163,14 @@ public final class AnswerWriter {
     return waiting.getLast().slices;
   }
 
+  /** For writes that nobody is waiting for. */
   public void step() {
-    if (write != null && write.isOver(workingState.millis())) {
+    step(Set.of());
+  }
+
+  /** Goes round the silent members at once. */
+  void step(Set<NodeId> silent) {
+    if (write != null && write.isOver(workingState.millis(), silent)) {
       end(write);
       write = null;
     }
@@ -170,7 +182,7 @@ public final class AnswerWriter {
     if (!waiting.isEmpty()) {
       expectAnswer();
       if (table != null && table.isCommitted) {
-        write = begin(table);
+        write = begin(table, silent);
       }
     }
   }
@@ -186,7 +198,7 @@ public final class AnswerWriter {
     }
   }
 
-  private Write begin(OpenTable open) {
+  private Write begin(OpenTable open, Set<NodeId> silent) {
     AnswerFile file = new AnswerFile();
     List<Answer> answers = new ArrayList<>();
     long patienceMillis = FIRST_PATIENCE_MILLIS << waiting.element().writes;
@@ -197,14 +209,14 @@ public final class AnswerWriter {
       answers.add(answer);
     }
     late.values().removeIf(Future::isDone);
-    ReplicaSet replicas = nextPartition();
+    ReplicaSet replicas = nextPartition(silent);
     int ordinal = firstOrdinal + open.files++;
     FusedQueries nodes = context.fusedQueries();
     CompletableFuture<DurablePart> part =
         waking(nodes.publish(file, open.id, replicas.partition(), ordinal));
     Map<NodeId, CompletableFuture<DurablePart>> coldCopies = new TreeMap<>();
     for (NodeId cold : replicas.cold()) {
-      if (isWorthWaitingFor(cold)) {
+      if (isWorthWaitingFor(cold) && !silent.contains(cold)) {
         coldCopies.put(
             cold, waking(nodes.copyTo(cold, file, open.id, replicas.partition(), ordinal)));
       }
@@ -277,9 +289,10 @@ public final class AnswerWriter {
   }
 
   /**
-   * Partitions take turns, but for those with a holder that is down or may have held up a write.
+   * Partitions take turns, but for those with a holder that is down, is silent or may have held up
+   * a write.
    */
-  private ReplicaSet nextPartition() {
+  private ReplicaSet nextPartition(Set<NodeId> silent) {
     List<ReplicaSet> candidates = new ArrayList<>(state.view().placement());
     Collections.rotate(candidates, --turn);
     ReplicaSet chosen =
@@ -287,10 +300,13 @@ public final class AnswerWriter {
             candidates,
             Comparator.comparing(
                     (ReplicaSet each) -> !each.holders().stream().allMatch(state.view()::isLive))
+                .thenComparing(each -> each.holders().stream().anyMatch(silent::contains))
                 .thenComparing(each -> each.holders().stream().anyMatch(late::containsKey))
                 .thenComparingLong(
                     each -> each.holders().stream().filter(slowHolders::contains).count())
-                .thenComparing(each -> each.cold().stream().anyMatch(late::containsKey)));
+                .thenComparing(each ->
+                    each.cold().stream()
+                        .anyMatch(cold -> late.containsKey(cold) || silent.contains(cold))));
     slowHolders = chosen.holders();
     return chosen;
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.control.api.Caller;
@@ -40,6 +41,7 @@ import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.runtime.port.StageDecisions;
@@ -83,7 +85,8 @@ public final class QueryManager implements ClusteringQueries {
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
       DatasetManager datasets,
-      PassManager passes) {
+      PassManager passes,
+      Supplier<Set<NodeId>> silentMembers) {
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -109,7 +112,8 @@ public final class QueryManager implements ClusteringQueries {
             stages,
             historyRecorder,
             finisher,
-            budget);
+            budget,
+            silentMembers);
     intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
     rebuilder = new PartRebuilder(workingState, replicaTracker, historyRecorder, queryScheduler);

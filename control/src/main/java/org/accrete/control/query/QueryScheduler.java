@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
@@ -32,6 +34,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
@@ -78,7 +81,8 @@ final class QueryScheduler {
       StageLifecycle stages,
       HistoryRecorder historyRecorder,
       QueryFinisher finisher,
-      SubmissionBudget budget) {
+      SubmissionBudget budget,
+      Supplier<Set<NodeId>> silentMembers) {
     this.budget = budget;
     this.context = context;
     this.workingState = workingState;
@@ -104,6 +108,7 @@ final class QueryScheduler {
             space,
             stages,
             finisher,
+            silentMembers,
             run ->
                 planningContext(
                     run.compiled.resultNow(), run.submission.stored(), SealedWork.none(run.id())));

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.FusedPlanner;
@@ -30,6 +32,7 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.runtime.port.FusedOrder;
 import org.accrete.runtime.port.FusedOutcome;
@@ -50,7 +53,10 @@ final class SmallQueries {
 
   private static final long MOST_PLANNING_MILLIS = 5_000;
 
-  /** If no attempt has ended by then, another node makes one too, and gets twice as long. */
+  /**
+   * If no attempt has ended by then, another node makes one too, and gets twice as long. It begins
+   * sooner if the node that has the attempt is late.
+   */
   private static final long HEDGE_MILLIS = 750;
 
   private static final long RETRY_MILLIS = 50;
@@ -65,6 +71,8 @@ final class SmallQueries {
   private final StageLifecycle stages;
   private final QueryFinisher finisher;
   private final Function<ActiveQuery, PlanningContext> planning;
+  private final Supplier<Set<NodeId>> silentMembers;
+  private final LateNodes late = new LateNodes();
   private final FusedPlanCache plans;
   private final VaryingConstants constants = new VaryingConstants();
   private final AnswerWriter writer;
@@ -81,6 +89,7 @@ final class SmallQueries {
       SpaceManager space,
       StageLifecycle stages,
       QueryFinisher finisher,
+      Supplier<Set<NodeId>> silentMembers,
       Function<ActiveQuery, PlanningContext> planning) {
     this.context = context;
     this.workingState = workingState;
@@ -89,6 +98,7 @@ final class SmallQueries {
     this.stages = stages;
     this.finisher = finisher;
     this.planning = planning;
+    this.silentMembers = silentMembers;
     state = workingState.state();
     plans = new FusedPlanCache(context, state);
     demand = new IndexDemand(workingState, context.fusedQueries().budgetRows());
@@ -129,10 +139,14 @@ final class SmallQueries {
     List<ActiveQuery> complete = new ArrayList<>();
     List<SmallQuery> all = List.copyOf(queries.values());
     if (!all.isEmpty()) {
-      SmallQueryPlaces places = new SmallQueryPlaces(state.view(), all);
+      late.update(
+          silentMembers.get(),
+          all.stream().flatMap(query -> query.attemptsUnderWay().stream()).toList(),
+          workingState.millis());
+      SmallQueryPlaces places = new SmallQueryPlaces(state.view(), all, late);
       all.forEach(query -> attempt.accept(query.run, () -> advance(query, places)));
     }
-    writer.step();
+    writer.step(late.silent());
     for (SmallQuery query : List.copyOf(queries.values())) {
       if (query.phase instanceof SmallQuery.Writing writing && writing.slices().isDone()) {
         if (!writing.slices().isCompletedExceptionally()) {
@@ -272,7 +286,9 @@ final class SmallQueries {
     }
     SmallQuery.Attempt last = attempts.getLast();
     if (state.view().isLive(last.node().id(), last.node().incarnation())
-        && workingState.millis() - last.atMillis() < HEDGE_MILLIS << (attempts.size() - 1)) {
+        && workingState.millis() - attempts.getFirst().atMillis()
+            < (HEDGE_MILLIS << attempts.size()) - HEDGE_MILLIS
+        && !(query.triedOn.size() < MOST_ATTEMPTS && places.shouldGoRound(attempts))) {
       return;
     } else if (query.triedOn.size() < MOST_ATTEMPTS) {
       attempt(query, evaluating, places);

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
@@ -23,8 +24,10 @@ final class SmallQueryPlaces {
 
   private final Map<NodeIdentity, Integer> attemptsByNode = new LinkedHashMap<>();
   private final Ledger places = new Ledger();
+  private final LateNodes late;
 
-  SmallQueryPlaces(ClusterView view, Collection<SmallQuery> queries) {
+  SmallQueryPlaces(ClusterView view, Collection<SmallQuery> queries, LateNodes late) {
+    this.late = late;
     boolean anyWell = view.sick().size() < view.live().size();
     view.live().stream()
         .filter(member -> member.sickness().isEmpty() || !anyWell)
@@ -51,7 +54,20 @@ final class SmallQueryPlaces {
   }
 
   /**
-   * The least busy node, and of equals always the same, whose code is then the soonest compiled.
+   * Whether another attempt should begin now, since those under way are on late nodes and another
+   * node is not late. A query that is merely long makes its own node look late, so only silence
+   * justifies a third.
+   */
+  boolean shouldGoRound(List<SmallQuery.Attempt> attempts) {
+    return attempts.stream()
+            .map(attempt -> attempt.node().id())
+            .allMatch(attempts.size() == 1 ? late::isAvoided : late.silent()::contains)
+        && attemptsByNode.keySet().stream().anyMatch(node -> !late.isAvoided(node.id()));
+  }
+
+  /**
+   * The least busy node that is not late, and of equals always the same, whose code is then the
+   * soonest compiled.
    */
   NodeIdentity chooseNode(Collection<NodeId> avoided) {
     NodeIdentity node =
@@ -59,6 +75,8 @@ final class SmallQueryPlaces {
                 attemptsByNode.entrySet(),
                 Comparator.comparing((Map.Entry<NodeIdentity, Integer> each) ->
                         avoided.contains(each.getKey().id()))
+                    .thenComparing(each -> late.silent().contains(each.getKey().id()))
+                    .thenComparing(each -> late.isAvoided(each.getKey().id()))
                     .thenComparing(Map.Entry.comparingByValue()))
             .getKey();
     attemptsByNode.merge(node, 1, Integer::sum);

@@ -207,6 +207,22 @@ class SmallQueriesTest {
   }
 
   @Test
+  void aNodeThatEndsNothingIsGoneRoundOnceAndThenAvoided() {
+    submit(1);
+    NodeId quiet = attempts.getFirst().node;
+    cluster.pass(250);
+    assertEquals(2, attempts.size());
+
+    cluster.pass(1_000);
+    assertEquals(2, attempts.size());
+    attempts.getLast().answer();
+    cluster.pass(20);
+    submit(2);
+
+    assertEquals(1, attempts.stream().filter(each -> each.node.equals(quiet)).count());
+  }
+
+  @Test
   void aSilentColdReplicaHoldsUpOneWriteAndIsThenGoneAround() {
     long query = submit(1);
     LeaderFixture.NODES.forEach(node -> silentColdReplicas.add(node.id()));

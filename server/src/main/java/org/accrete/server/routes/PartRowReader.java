@@ -29,6 +29,7 @@ import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
+import org.accrete.server.rpc.HedgedRpc;
 import org.accrete.server.rpc.RpcChannel;
 import org.accrete.storage.download.PartLease;
 
@@ -37,8 +38,13 @@ import org.accrete.storage.download.PartLease;
  * otherwise copy every part.
  */
 public final class PartRowReader {
-  /** A silent holder costs this much before the other copy is tried. */
+  /** If no holder has answered by then, this node fetches the part. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** After this, and some more for each value, the next holder is asked too. */
+  private static final Duration PATIENCE = Duration.ofMillis(150);
+
+  private static final long PATIENCE_NANOS_PER_VALUE = 4_000;
 
   /** The most text that one row may hold, unless the caller makes room for more. */
   private static final int MOST_ROW_BYTES = 8 << 20;
@@ -53,6 +59,7 @@ public final class PartRowReader {
   private final HeapBudget heap;
   private final NodeId self;
   private final RpcChannel rpc;
+  private final HedgedRpc hedged;
 
   public PartRowReader(
       ClusterService service, HeapBudget heap, NodeId self, Network network, Executor executor) {
@@ -60,6 +67,7 @@ public final class PartRowReader {
     this.heap = heap;
     this.self = self;
     rpc = new RpcChannel(network, Traffic.REQUESTS, executor, (_, request) -> serve(request));
+    hedged = new HedgedRpc(rpc, TIMEOUT);
   }
 
   public RpcChannel rpc() {
@@ -90,14 +98,14 @@ public final class PartRowReader {
   /** Empty if the first row is too wide. */
   private Optional<RowBlock> tryRead(Range range) {
     List<NodeId> holders = service.holders(range.group().parts().getFirst());
-    for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
+    if (!holders.contains(self)) {
+      Duration patience =
+          PATIENCE.plusNanos(PATIENCE_NANOS_PER_VALUE * range.count() * range.columns());
       try {
-        byte[] request = Codec.encode(Range.class, range);
-        return Optional.of(
-            RowBlock.decode(
-                RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary()));
+        byte[] rows = hedged.call(holders, Codec.encode(Range.class, range), patience);
+        return Optional.of(RowBlock.decode(rows, new SymbolDictionary()));
       } catch (IOException _) {
-        // Another holder may answer, and failing that this node fetches the part itself.
+        // This node fetches the part itself.
       }
     }
     return readHere(range, MOST_ROW_BYTES);
