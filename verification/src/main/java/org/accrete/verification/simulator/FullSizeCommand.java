@@ -40,6 +40,12 @@ final class FullSizeCommand implements Runnable {
       description = "When no machine slows or pauses: ${COMPLETION-CANDIDATES}.")
   private FullSizeRun.Steady steady = FullSizeRun.Steady.NEVER;
 
+  @Option(names = "--slow", description = "The last machine keeps this share of its speed in queries.")
+  private double slow = 1;
+
+  @Option(names = "--lose", split = ",", description = "A node is killed after so many seconds of each query.")
+  private List<Integer> losses = List.of();
+
   @Option(
       names = "--trace",
       description = "Also print what the leader decides, and the table so far.")
@@ -53,6 +59,11 @@ final class FullSizeCommand implements Runnable {
           "Give at least %d nodes, and a --scale that leaves each of them %d simulated rows."
               .formatted(FEWEST_NODES, FEWEST_ROWS));
     }
+    if (!(slow > 0 && slow <= 1) || losses.size() * jobs.size() > nodes - FEWEST_NODES) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(),
+          "Give a --slow above 0 and up to 1, and --lose no node of the first %d.".formatted(FEWEST_NODES));
+    }
     ScenarioBatch.silenceNodes();
     try (FullSizeRun run =
         new FullSizeRun(
@@ -63,7 +74,7 @@ final class FullSizeCommand implements Runnable {
       System.out.println(FullSizeMeter.HEAD);
       for (FullSizeRun.Job job : jobs) {
         run.load(job).ifPresent(System.out::println);
-        System.out.println(run.query(job));
+        System.out.println(run.query(job, slow, losses));
       }
     }
   }

@@ -1,4 +1,5 @@
 package org.accrete.verification.simulator;
+import java.util.function.DoubleSupplier;
 
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
@@ -45,8 +46,7 @@ import org.accrete.workloads.direct.DirectSolver;
 import org.accrete.workloads.direct.OutputDigest;
 
 /**
- * The main job on a simulated cluster of rented machines. No machine is ever lost, so every epoch
- * is needless.
+ * The main job on a simulated cluster of rented machines. 
  */
 final class FullSizeRun implements AutoCloseable {
   private static final int BLOCKS_PER_NODE = 18;
@@ -109,6 +109,8 @@ final class FullSizeRun implements AutoCloseable {
   private final SpeedModel speeds;
   private String loaded = "";
   private int turn;
+  private int lost;
+  private double speedOfLast = 1;
 
   FullSizeRun(Settings settings) {
     this.settings = settings;
@@ -126,8 +128,10 @@ final class FullSizeRun implements AutoCloseable {
     speeds = new SpeedModel(random.bits());
     speeds.setSteady(settings.steady() != Steady.NEVER);
     for (SimulatedMachine machine : cluster.machines) {
+      DoubleSupplier speed = speeds.nextMachine();
+      boolean isLast = machine.id.equals(cluster.machines.getLast().id);
       SharedProcessors processors =
-          new SharedProcessors(timeline, speeds.nextMachine(), random.bits());
+          new SharedProcessors(timeline, () -> speed.getAsDouble() * (isLast ? speedOfLast : 1), random.bits());
       machine.payCosts((process, network) -> {
         speeds.keepPausing(timeline, process);
         CostedProcess costed =
@@ -214,6 +218,13 @@ final class FullSizeRun implements AutoCloseable {
 
   /** A first run, which must be exact. */
   FullSizeMeter.Step query(Job job) {
+    return query(job, 1, List.of());
+  }
+
+  /** The same while the last machine is slow, and a node is killed at each of these seconds. */
+  FullSizeMeter.Step query(Job job, double slow, List<Integer> losses) {
+    speedOfLast = slow;
+    losses.forEach(seconds -> timeline.after(seconds * SECOND, this::loseANode));
     String id = job.program + timeline.now();
     QueryRequest request =
         new QueryRequest(
@@ -233,6 +244,8 @@ final class FullSizeRun implements AutoCloseable {
             client.poll(
                 job.program, service -> service.status(query), status -> status.state().ended()));
     FullSizeMeter.Step step = meter.end(job.program);
+    speedOfLast = 1;
+    report.recoveries().forEach(recovery -> timeline.log("  " + recovery));
     report
         .stages()
         .forEach(stage ->
@@ -256,6 +269,12 @@ final class FullSizeRun implements AutoCloseable {
     ask(service -> service.forget(Caller.OPERATOR, query));
     ask(service -> service.dropViews(Caller.OPERATOR, "after " + id, loaded, Optional.empty()));
     return step;
+  }
+
+  private void loseANode() {
+    SimulatedMachine victim = cluster.machines.get(cluster.shape.coordinators() + lost++);
+    timeline.log(victim.id + " is killed");
+    victim.stop();
   }
 
   private GeneratorSpec data(Job job) {
