@@ -20,6 +20,10 @@
  * swept: it fires again only for those behind, and keeps that mark through later rewinds. The passing
  * row may lead anywhere, so it is always sent.
  *
+ * With -DPLANNED_MOVES, firing may also pause as a generation is announced, and resume at any time.
+ * Once the last generation has drained, and a partition's checkpoint covers it, that partition may
+ * move. The second claim is that the rewind of such an epoch undoes no firing.
+ *
  * Left out: consensus (commits are atomic), credit, hubs, merged columns and snapshots. The
  * simulator covers those.
  *
@@ -34,7 +38,15 @@
  *     -DSWEEPS_ALL       facts whose consequences may have been in transit are only swept too
  *     -DBEHIND_FOR_ONE   a partition is behind only in the epoch in which it fell back
  *     -DNEVER_FINISHES   claims that the stage cannot finish after the last fault, to show that it can
+ *
+ * And each of these must break the second claim:
+ *     -DMOVES_UNSAVED    a move does not wait for the checkpoint
+ *     -DFIRES_ON         a move drains a generation, but firing goes on in the next
  */
+
+#if defined(MOVES_UNSAVED) || defined(FIRES_ON)
+#define PLANNED_MOVES
+#endif
 
 #ifndef FAULTS
 #define FAULTS 2
@@ -77,6 +89,9 @@ byte traffic[PARTITIONS], olderTraffic[PARTITIONS];
 /* At most one of each message is on its way in an epoch. Generation 0 means none. */
 byte messageGeneration[MESSAGES];
 
+/* The conductor wants a pause, a worker has heard of it, and this epoch was begun by a move. */
+bit pausing, paused[PARTITIONS], planned;
+
 hidden byte point, known;
 byte i;
 
@@ -117,22 +132,39 @@ inline missedPoint(p) {
 #define forFactsOf(p, array, value) \
   for (i : 0 .. FACTS - 1) { array[i] = (HOME(i) == p -> value : array[i]) }; i = 0
 
-inline enterEpoch(p) {
+/* Runs with no move are left to the search without -DPLANNED_MOVES. */
+#ifdef PLANNED_MOVES
+#define MAY_FAIL (planned || epoch < FAULTS - 1)
+#else
+#define MAY_FAIL true
+#endif
+
+#define DRAINED(covered) (covered >= FIRST(attempts - 1))
+#ifdef MOVES_UNSAVED
+#define MAY_MOVE(p) (pausing && DRAINED(covers[0]) && DRAINED(covers[1]))
+#else
+#define MAY_MOVE(p) (pausing && DRAINED(savedCovers[p]) && DRAINED(covers[1 - p]))
+#endif
+
+/* In a planned epoch, only a partition that may move falls back, and only to its checkpoint. */
+inline enterEpoch(p, moves) {
   if
-  :: skip
-  :: forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p];
+  :: !moves
+  :: moves || !planned ->
+     forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p];
      mark = (HOME(1) == p -> savedMark : mark);
      swept = swept & ~FACTS_OF(p) | savedSwept & FACTS_OF(p); restored = restored | 1 << p
-  :: forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0;
+  :: !planned ->
+     forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0;
      mark = (HOME(1) == p -> ABSENT : mark);
      swept = swept & ~FACTS_OF(p); restored = restored | 1 << p
   fi;
-  generation[p] = 0;
+  generation[p] = 0; paused[p] = 0;
   balance[p] = 0; olderBalance[p] = 0; traffic[p] = 0; olderTraffic[p] = 0
 }
 
 #define RUNNING(p) (generation[p] != 0)
-#define MAY_FIRE(p, f) (RUNNING(p) && HOME(f) == p && fact[f] == PENDING)
+#define MAY_FIRE(p, f) (RUNNING(p) && !paused[p] && HOME(f) == p && fact[f] == PENDING)
 #define ARRIVED(p, m) (RUNNING(p) && HOME(m) == p && messageGeneration[m] != 0)
 
 inline merge(p, f) {
@@ -171,6 +203,8 @@ end:
        /* Undergo the rewind. Facts 2 and 3 have no consequences, so they need no firing. */
        !RUNNING(p) && rewoundEpoch == epoch ->
        missedPoint(p);
+       assert(!planned || fact[1 - p] <= point || fact[1 - p] == PENDING);
+       assert(!planned || HOME(1) != p || mark <= point);
        known = ahead;
        for (i : attempt[p] + 1 .. attempts - 2) { known = MIN(known, rewindPoint[i]) }; i = 0;
 #ifdef SWEEPS_ALL
@@ -218,6 +252,9 @@ visit:
        }
     :: myEpoch == epoch && announced != 0 && RUNNING(order) ->
        generation[order] = announced;
+#ifndef FIRES_ON
+       paused[order] = pausing;
+#endif
        covers[order] = (drained > covers[order] -> drained : covers[order]);
        idle = idle && fact[1 - order] != PENDING;
        sum = sum + balance[order]; olderSum = olderSum + olderBalance[order];
@@ -249,6 +286,9 @@ visit:
        quiet = (idle && sum == 0 -> total : 255);
        if
        :: announced == FIRST(attempts - 1) && epoch < FAULTS -> announced++
+#ifdef PLANNED_MOVES
+       :: announced == FIRST(attempts - 1) && epoch < FAULTS -> announced++; pausing = 1
+#endif
        :: announced == FIRST(attempts - 1)
        :: else ->
 #ifdef NO_DRAIN
@@ -265,6 +305,7 @@ visit:
 }
 
 init {
+  byte moving;
   atomic {
     fact[0] = PENDING; savedFact[0] = PENDING;
     generation[0] = FIRST(0); generation[1] = FIRST(0);
@@ -273,13 +314,18 @@ init {
 end:
   do
   :: atomic {
-       epoch < FAULTS ->
+       if
+       :: epoch < FAULTS && MAY_FAIL -> planned = 0; moving = PARTITIONS
+       :: epoch < FAULTS && MAY_MOVE(0) -> planned = 1; moving = 0
+       :: epoch < FAULTS && MAY_MOVE(1) -> planned = 1; moving = 1
+       fi;
        epoch++;
+       pausing = 0;
 #ifdef BEHIND_FOR_ONE
        restored = 0;
 #endif
        for (i : 0 .. MESSAGES - 1) { messageGeneration[i] = 0 }
-       enterEpoch(0); enterEpoch(1);
+       enterEpoch(0, (moving == 0)); enterEpoch(1, (moving == 1)); moving = 0;
        /* No checkpoint is read after the last fault, so states that differ only in those are one. */
        if
        :: epoch == FAULTS ->
@@ -288,5 +334,6 @@ end:
        :: else
        fi
      }
+  :: atomic { pausing -> pausing = 0 }
   od
 }

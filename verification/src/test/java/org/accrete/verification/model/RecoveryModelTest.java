@@ -46,6 +46,20 @@ class RecoveryModelTest {
   }
 
   @Test
+  void aPlannedMoveLosesNoFactAndUndoesNoFiring() throws Exception {
+    String verdict = search("recovery.pml", "PLANNED_MOVES");
+    assertTrue(verdict.contains("errors: 0"), verdict);
+    assertFalse(verdict.contains("not completed") || verdict.contains("too small"), verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MOVES_UNSAVED", "FIRES_ON"})
+  void eachWaitOfAPlannedMoveIsNeeded(String flaw) throws Exception {
+    String verdict = search("recovery.pml", flaw);
+    assertTrue(verdict.contains("assertion violated") && verdict.contains("!(planned)"), verdict);
+  }
+
+  @Test
   void theStageCanFinishAfterTheLastFault() throws Exception {
     String verdict = search("recovery.pml", "NEVER_FINISHES");
     assertTrue(verdict.contains("assertion violated (epoch"), verdict);
