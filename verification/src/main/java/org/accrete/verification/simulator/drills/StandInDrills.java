@@ -111,6 +111,7 @@ final class StandInDrills {
 
     List<Part> answer = answerOf(cluster, query);
     requireAtLeast("hosts", 2, answer, cluster.copies()::hosts, cluster);
+    cluster.finish(query);
     cluster.advance(30 * SECOND);
     cluster.finish(query);
     requireAllHome(cluster, answer);
