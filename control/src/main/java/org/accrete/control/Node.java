@@ -462,6 +462,7 @@ public final class Node implements Network.Receiver {
         mailbox,
         planningPool,
         engine::progress,
+        engine,
         fusedEngine,
         new AnswerFileReader(storage, scheduler)::read,
         log);

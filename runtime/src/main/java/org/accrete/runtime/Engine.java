@@ -32,10 +32,12 @@ import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.PlannedMoves;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.WorkerLoad;
 import org.accrete.runtime.progress.WaveAgent;
 import org.accrete.runtime.progress.WaveMessage;
 import org.accrete.runtime.recovery.CheckpointMessage;
@@ -55,7 +57,7 @@ import org.accrete.runtime.worker.Worker;
  * facts, as it should. But it must never happen under this object's lock, which the threads that
  * carry heartbeats take too.
  */
-public final class Engine implements Network.Receiver {
+public final class Engine implements Network.Receiver, PlannedMoves {
   /**
    * Older early frames are dropped, since their stage has ended. Those of a stage that has yet to
    * begin here are kept, however late its orders come.
@@ -240,6 +242,16 @@ public final class Engine implements Network.Receiver {
   /** On the leader, how a running stage is doing. */
   public Optional<StageProgress> progress(long stage) {
     return waves.progress(stage);
+  }
+
+  @Override
+  public List<WorkerLoad> loads() {
+    return waves.loads();
+  }
+
+  @Override
+  public void setPause(Optional<Pause> pause) {
+    waves.setPause(pause);
   }
 
   /**

@@ -40,6 +40,9 @@ public final class FailSlowDetector {
   private static final int SICK_SLOWDOWN = 4;
   private static final int WELL_SLOWDOWN = 2;
 
+  /** Among 200 rented machines, some are up to about this much slower for a while. */
+  private static final double GRAVE_SLOWDOWN = 9;
+
   /**
    * For how many failure timeouts the tests must fail. A node that passes is left alone as long.
    */
@@ -97,6 +100,7 @@ public final class FailSlowDetector {
   private final Map<Subject, Long> clearedAt = new HashMap<>();
   private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
   private final Map<NodeId, Recovery> recoveries = new HashMap<>();
+  private final Map<NodeId, Double> lastSlowdowns = new HashMap<>();
   private final long startNanos;
   private Map<NodeId, NodeId> worstPeers = Map.of();
   private long nextTest;
@@ -153,6 +157,11 @@ public final class FailSlowDetector {
         .mapToLong(each -> each.failingNanos)
         .max()
         .orElse(0);
+  }
+
+  /** Whether the node's latest test found it slow, but not so slow that it gets nothing done. */
+  public boolean isMildlySlow(NodeId node) {
+    return lastSlowdowns.getOrDefault(node, GRAVE_SLOWDOWN) < GRAVE_SLOWDOWN;
   }
 
   public void step() {
@@ -322,6 +331,9 @@ public final class FailSlowDetector {
       ofPeers
           .filter(rate -> rate > 0)
           .ifPresent(rate -> baselines.put(subject.resource(), new Baseline(rate, now)));
+      ofPeers
+          .or(() -> baseline(now))
+          .ifPresent(rate -> lastSlowdowns.put(member.id(), rate / result.rate()));
       int tolerated = ailment.isPresent() || ofPeers.isEmpty() ? WELL_SLOWDOWN : SICK_SLOWDOWN;
       boolean passed =
           result.rate() >= Speeds.healthyRate(subject.resource())

@@ -18,6 +18,7 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.port.FusedQueries;
+import org.accrete.runtime.port.PlannedMoves;
 import org.accrete.runtime.port.StageProgress;
 
 /**
@@ -47,6 +48,7 @@ public record LeaderContext(
     Executor controlThread,
     PlanningPool planningPool,
     LongFunction<Optional<StageProgress>> progress,
+    PlannedMoves plannedMoves,
     FusedQueries fusedQueries,
     Function<Part, CompletableFuture<byte[]>> answerFiles,
     Consumer<String> log) {
@@ -69,6 +71,7 @@ public record LeaderContext(
         controlThread,
         planningPool,
         stage -> progress.apply(stage).or(() -> others.apply(stage)),
+        plannedMoves,
         fusedQueries,
         answerFiles,
         log);

@@ -48,6 +48,7 @@ final class HandoverScheduler {
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
   private final UsualPlacement usual;
+  private final PlannedEpochs epochs;
   private final HandoverPolicy policy = new HandoverPolicy();
   private final StageAges ages = new StageAges();
   private List<ReplicaSet> target = List.of();
@@ -66,7 +67,9 @@ final class HandoverScheduler {
       LeaderContext context,
       WorkingState workingState,
       ReplicaTracker replicaTracker,
-      FullDiskExclusions fullDisks) {
+      FullDiskExclusions fullDisks,
+      PlannedEpochs epochs) {
+    this.epochs = epochs;
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -99,6 +102,19 @@ final class HandoverScheduler {
 
   NodeId intendedOwner(int partition) {
     return (moving.isEmpty() ? state.view().placement() : target).get(partition).owner();
+  }
+
+  /** Whether it has no plans for the partition's holders. */
+  boolean leavesAlone(int partition) {
+    return !overReplicated.contains(partition)
+        && (moving.isEmpty()
+            || hasSameHolders(target.get(partition), state.view().placement().get(partition)));
+  }
+
+  /** A partition that it left alone has been placed like this, and is to stay so. */
+  void keep(ReplicaSet placed) {
+    target =
+        target.stream().map(aim -> aim.partition() == placed.partition() ? placed : aim).toList();
   }
 
   long targetChosenAtMillis() {
@@ -155,7 +171,7 @@ final class HandoverScheduler {
         stages.stream().filter(this::isLongAndSealing).map(RunningStage::id).toList();
     ages.observeSeals(seals, workingState.millis());
     dropSurplusColdReplicas();
-    if (moving.isEmpty()) {
+    if (moving.isEmpty() || epochs.isUnderWay()) {
       return;
     }
     if (!targetsAreBackups) {
@@ -210,7 +226,7 @@ final class HandoverScheduler {
     if (!awaitsSeal && isAllThatMatters(prepared)) {
       OptionalLong oldest = stages.stream().mapToLong(RunningStage::startedAtMillis).min();
       if (oldest.isEmpty() || policy.gainOfAll(oldest.getAsLong()) >= cost(prepared)) {
-        handOver(prepared, lastLongStage());
+        drainAndHandOver(prepared, EVERY_STAGE);
       }
       return;
     }
@@ -220,7 +236,7 @@ final class HandoverScheduler {
       long lastStage = stages.isEmpty() ? EVERY_STAGE : lastOf(tooDearToRedo);
       List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastStage)).toList();
       if (!ready.isEmpty() && policy.gainOfSome(shareOfGain(ready)) >= policy.costOfAnEpoch()) {
-        handOver(ready, Math.min(lastStage, lastLongStage()));
+        drainAndHandOver(ready, lastStage);
       }
     }
   }
@@ -253,10 +269,21 @@ final class HandoverScheduler {
   }
 
   private long countNewOwners(List<ReplicaSet> moves) {
+    return withNewOwners(moves).size();
+  }
+
+  private Set<Integer> withNewOwners(List<ReplicaSet> moves) {
     List<ReplicaSet> now = state.view().placement();
     return moves.stream()
         .filter(aim -> !aim.owner().equals(now.get(aim.partition()).owner()))
-        .count();
+        .map(ReplicaSet::partition)
+        .collect(Collectors.toSet());
+  }
+
+  /** The stages up to {@code lastSaved} have checkpoints at the new owners. */
+  private void drainAndHandOver(List<ReplicaSet> ready, long lastSaved) {
+    long lastLongStage = Math.min(lastSaved, lastLongStage());
+    epochs.begin(withNewOwners(ready), lastSaved, () -> handOver(ready, lastLongStage));
   }
 
   private void handOver(List<ReplicaSet> ready, long lastStage) {

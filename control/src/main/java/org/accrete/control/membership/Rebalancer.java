@@ -10,7 +10,6 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
-import org.accrete.control.placement.NodeSpeeds;
 import org.accrete.control.placement.Placement;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
@@ -24,8 +23,9 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 
 /**
- * Keeps the placement whole and even, as members, their disks and their speeds change. Lost
- * replicas are reassigned at once, and the {@link HandoverScheduler} evens out the rest later.
+ * Keeps the placement whole and even, as members and their disks change. Lost replicas are
+ * reassigned at once, and the {@link HandoverScheduler} evens out the rest later. {@link
+ * BacklogMoves} follow the nodes' speeds.
  */
 public final class Rebalancer {
 
@@ -34,13 +34,14 @@ public final class Rebalancer {
 
   private static final long PAUSE_CHECK_MILLIS = 50;
 
-  private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
   private final HandoverScheduler handovers;
+  private final PlannedEpochs plannedEpochs;
+  private final BacklogMoves backlogMoves;
   private final CheckpointSearch checkpointSearch;
   private final RepartitioningPause pause = new RepartitioningPause();
   private long pauseCheckedAtMillis;
@@ -56,7 +57,12 @@ public final class Rebalancer {
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     fullDisks = new FullDiskExclusions(workingState, replicaTracker);
-    handovers = new HandoverScheduler(context, workingState, replicaTracker, fullDisks);
+    plannedEpochs = new PlannedEpochs(context, workingState);
+    handovers =
+        new HandoverScheduler(context, workingState, replicaTracker, fullDisks, plannedEpochs);
+    backlogMoves =
+        new BacklogMoves(
+            context, workingState, replicaTracker, fullDisks, handovers, plannedEpochs);
     checkpointSearch =
         new CheckpointSearch(workingState, fullDisks, handovers::intendedOwner, this::moveTo);
   }
@@ -206,6 +212,11 @@ public final class Rebalancer {
     return handovers.epochCostMillis();
   }
 
+  /** As {@link BacklogMoves#canHelp}. */
+  boolean canSwapsHelp(NodeId node) {
+    return backlogMoves.canHelp(node);
+  }
+
   /** Whether no partition has yet to move, and no node has yet to return. */
   public boolean isSettled() {
     return moving() == 0
@@ -229,8 +240,12 @@ public final class Rebalancer {
 
   public void step() {
     followSize();
-    adjustForSpeeds();
+    plannedEpochs.step();
     handovers.step();
+    backlogMoves.step();
+    if (backlogMoves.forgetIfCalm()) {
+      eligibleChanged(false);
+    }
   }
 
   /**
@@ -240,6 +255,7 @@ public final class Rebalancer {
    *     replicas before it deletes its files; after a loss, the recovery needs the network more.
    */
   void membersChanged(Set<NodeId> restarted, boolean atOnce) {
+    backlogMoves.callOff();
     List<Member> live = fullDisks.eligible();
     List<ReplicaSet> repaired =
         Placement.repaired(state.view().placement(), live, restarted, replicaTracker::hadAllParts);
@@ -266,6 +282,7 @@ public final class Rebalancer {
 
   /** Makes live nodes the owners of some partitions at once, in a new epoch. */
   private void moveTo(Map<Integer, NodeId> owners) {
+    backlogMoves.callOff();
     ClusterView view = state.view();
     owners.forEach((partition, owner) -> {
       ReplicaSet now = view.placement().get(partition);
@@ -304,20 +321,6 @@ public final class Rebalancer {
   /** As {@link FullDiskExclusions#canDoWithout}. */
   boolean canDoWithout(NodeId node) {
     return fullDisks.canDoWithout(node);
-  }
-
-  /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
-  private void adjustForSpeeds() {
-    if (speeds.learn(state.all(RunningStage.class), context.progress(), state.view().live())
-        && handovers.moving() == 0
-        && replicaTracker.underReplicated() == 0) {
-      speeds
-          .worthActingOn(state.view())
-          .ifPresent(rated -> {
-            rated.forEach(workingState::put);
-            eligibleChanged(false);
-          });
-    }
   }
 
   private boolean holdsNothing() {

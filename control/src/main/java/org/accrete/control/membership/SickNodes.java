@@ -32,6 +32,9 @@ final class SickNodes implements FailSlowDetector.Listener {
   /** Its checkpoints are waited for until they have taken one part in this many of its age. */
   private static final int AGE_PER_WAIT = 4;
 
+  /** A mild sickness usually ends sooner, and {@link BacklogMoves} take some work meanwhile. */
+  private static final long MILD_NANOS = 45_000_000_000L;
+
   private static final long ASKING_MILLIS = 10_000;
   private static final long GONE_MILLIS = 120_000;
 
@@ -158,10 +161,11 @@ final class SickNodes implements FailSlowDetector.Listener {
           && !detector.isRecovering(member.id())
           && !awaitsHostmates(member)
           && hasOutlastedItsTakeover(member.id(), sickness)
+          && !mayPass(member)
           && rebalancer.canDoWithout(member.id())
           && areBackupsReady(member.id())) {
         workingState.put(member.withSickness(Optional.of(sickness.withRelieved(true))));
-        if (state.view().holdsAnyPartition(member.id())) {
+        if (state.view().placement().stream().anyMatch(each -> each.owner().equals(member.id()))) {
           causes.add("node " + member.id() + " gave up its partitions: " + sickness.reason());
         } else {
           rebalancer.eligibleChanged(false);
@@ -203,7 +207,9 @@ final class SickNodes implements FailSlowDetector.Listener {
   }
 
   private void handOverIfSick(long now) {
-    if (now >= handOverAtMillis && !state.view().isWell(context.self().id())) {
+    if (now >= handOverAtMillis
+        && !state.view().isWell(context.self().id())
+        && state.view().findLive(context.self().id()).filter(this::mayPass).isEmpty()) {
       handOverAtMillis = now + context.timings().silenceNanos() / 1_000_000;
       List<NodeId> fit =
           context.consensus().voters().voting().stream()
@@ -214,6 +220,19 @@ final class SickNodes implements FailSlowDetector.Listener {
         context.consensus().handOver(fit.get(handovers++ % fit.size()));
       }
     }
+  }
+
+  /** Whether its processors are slow as a rented machine's often are, for a while. */
+  private boolean mayPass(Member member) {
+    return member
+            .sickness()
+            .filter(sickness ->
+                sickness.resource() == Sickness.Resource.PROCESSOR
+                    && !sickness.reason().equals(Sickness.KEEPS_PAUSING))
+            .isPresent()
+        // A test competes with the node's backlog, and so exaggerates.
+        && (detector.isMildlySlow(member.id()) || rebalancer.canSwapsHelp(member.id()))
+        && detector.failingNanos(member.id()) < MILD_NANOS;
   }
 
   /** Processors are often taken for only some seconds, and a takeover would then not pay. */

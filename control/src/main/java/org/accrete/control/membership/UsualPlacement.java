@@ -20,7 +20,6 @@ final class UsualPlacement {
       String rack,
       int copies,
       int workers,
-      int speed,
       boolean draining,
       boolean coordinator) {
     static List<Share> of(List<Member> members) {
@@ -32,7 +31,6 @@ final class UsualPlacement {
                   each.identity().rack(),
                   each.identity().copies(),
                   each.identity().workers(),
-                  each.speed(),
                   each.draining(),
                   each.coordinator()))
           .toList();

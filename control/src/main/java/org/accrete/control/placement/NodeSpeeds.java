@@ -1,120 +1,180 @@
 package org.accrete.control.placement;
 
-import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
-import java.util.function.ToDoubleFunction;
-import org.accrete.control.state.ClusterView;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
-import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
-import org.accrete.runtime.port.StageProgress;
-import org.accrete.runtime.port.StageProgress.NodeLoad;
+import org.accrete.runtime.port.WorkerLoad;
 
 /**
- * Learns how fast each node is from the stages that it has run. A stage waits for its slowest node,
- * and among many machines some are always old, hot or shared.
+ * Forecasts how slow each node will be, from its workers' time for each row while some worker has a
+ * backlog. So a node is not blamed for a hub that it happens to own.
  *
- * <p>It goes by the time for each row, so a node is not blamed for a hub that it happens to own.
+ * <p>Bad news counts at once, since a move that takes too little needs another. Good news counts by
+ * half, since a node that has little to do seems faster than it is.
  */
 public final class NodeSpeeds {
-  /** A stage that keeps the typical node busy for less than this says little about speed. */
-  private static final double LEAST_BUSY_NANOS = 250e6;
+  /** A worker that has work for this share of the time is one that the others may wait for. */
+  public static final double BACKLOGGED = 0.6;
 
-  /** How much the latest stage counts, against all before it. */
-  private static final double LEARNING_RATE = 0.4;
+  /** Such a node is sick or paused. It says nothing of the next seconds, and is slow to drain. */
+  private static final double STALLED_SLOWNESS = 7;
 
-  /** Partitions move only if stages would otherwise take this many times as long. */
-  private static final double WORTHWHILE_GAIN = 1.3;
+  private static final double LEAST_BUSY = 0.02;
+  private static final int FEWEST_STEPS = 10;
+  private static final int FEWEST_LOOKS = 2;
+  private static final double RECENT_LOOKS = 2;
+  private static final double LASTING_LOOKS = 20;
 
-  /** Among hundreds some node is always having a bad minute, so each move waits longer. */
-  private static final int MOST_STAGES_BETWEEN_MOVES = 64;
+  /** Exponentially weighted means of the logarithm of a node's slowness. */
+  private static final class History {
+    int looks;
+    double recent;
+    double lasting;
+    double last;
 
-  private static final double SLOWEST = 0.2;
-
-  /** A node's memory and disk do not grow with its speed. */
-  private static final double FASTEST = 1.3;
-
-  private final Map<NodeId, Double> estimates = new HashMap<>();
-  private int stagesSinceMove;
-  private int stagesBetweenMoves = 1;
-  private Map<Long, List<NodeLoad>> loadsByStage = new TreeMap<>();
-
-  /** Watches the running stages, and says whether one has ended that there was news in. */
-  public boolean learn(
-      Collection<RunningStage> running,
-      LongFunction<Optional<StageProgress>> progress,
-      List<Member> live) {
-    if (Placement.isSmall(live)) {
-      return false;
+    void add(double log) {
+      last = log;
+      looks++;
+      recent += (log - recent) / Math.min(looks, RECENT_LOOKS);
+      lasting += (log - lasting) / Math.min(looks, LASTING_LOOKS);
     }
-    Map<Long, List<NodeLoad>> ended = loadsByStage;
-    loadsByStage = new TreeMap<>();
-    for (RunningStage stage : running) {
-      ended.remove(stage.id());
-      progress.apply(stage.id()).ifPresent(seen -> loadsByStage.put(stage.id(), seen.nodes()));
+
+    double forecast() {
+      return Math.max(recent, (recent + lasting) / 2);
     }
-    boolean news = false;
-    for (List<NodeLoad> loads : ended.values()) {
-      news |= learn(loads, live);
-    }
-    return news;
   }
 
-  boolean learn(List<NodeLoad> stage, List<Member> live) {
-    Map<NodeId, Double> rates = new HashMap<>();
-    for (NodeLoad load : stage) {
-      long rows = load.joined() + load.merged();
-      if (rows > 0 && load.busyNanos() > 0) {
-        rates.put(load.node(), (double) rows / load.busyNanos());
+  private record Work(double rowNanos, double squaredRows, double busyShare) {
+    Work plus(Work other) {
+      return new Work(
+          rowNanos + other.rowNanos,
+          squaredRows + other.squaredRows,
+          Math.max(busyShare, other.busyShare));
+    }
+
+    double nanosPerRow() {
+      return rowNanos / squaredRows;
+    }
+  }
+
+  private final Map<NodeId, History> histories = new HashMap<>();
+  private final Map<List<Integer>, WorkerLoad> lastLoads = new HashMap<>();
+
+  /** By how much the logarithm of a slowness typically changes from one look to the next. */
+  private double noise;
+
+  private int noisyLooks;
+  private Map<NodeId, Work> lastWork = Map.of();
+  private final Set<NodeId> stalled = new HashSet<>();
+
+  /** Whether the typical worker has taken enough steps since the last look to judge it by. */
+  public boolean hasEnoughNews(List<WorkerLoad> loads) {
+    long withFewSteps =
+        loads.stream()
+            .filter(load -> {
+              WorkerLoad last = lastLoads.get(load.partitions());
+              return last != null
+                  && last.epoch() == load.epoch()
+                  && load.steps() - last.steps() < FEWEST_STEPS;
+            })
+            .count();
+    return 2 * withFewSteps < loads.size();
+  }
+
+  /** Takes the loads of one epoch, and says whether some worker had a backlog since the last. */
+  public boolean look(List<WorkerLoad> loads, List<ReplicaSet> placement) {
+    Map<NodeId, Work> work = new TreeMap<>();
+    for (WorkerLoad load : loads) {
+      WorkerLoad last = lastLoads.get(load.partitions());
+      if (last != null && last.epoch() == load.epoch() && load.atNanos() > last.atNanos()) {
+        double busyNanos = (double) (load.busyNanos() - last.busyNanos());
+        double share = busyNanos / (double) (load.atNanos() - last.atNanos());
+        work.merge(
+            placement.get(load.partitions().getFirst()).owner(),
+            new Work(
+                (double) (load.rowNanos() - last.rowNanos()),
+                (double) (load.squaredRows() - last.squaredRows()),
+                share),
+            Work::plus);
       }
     }
-    if (rates.isEmpty() || median(stage, NodeLoad::busyNanos) < LEAST_BUSY_NANOS) {
+    lastLoads.clear();
+    loads.forEach(load -> lastLoads.put(load.partitions(), load));
+    work.values().removeIf(each -> each.busyShare() < LEAST_BUSY || each.rowNanos() <= 0);
+    lastWork = work;
+    if (work.size() < 2 || work.values().stream().allMatch(each -> each.busyShare() < BACKLOGGED)) {
       return false;
     }
-    stagesSinceMove++;
-    double usual = median(rates.values(), rate -> rate);
-    for (Member node : live) {
-      Double rate = rates.get(node.id());
-      if (rate != null) {
-        double surprise = Math.clamp(rate / usual, SLOWEST, FASTEST) / estimate(node);
-        estimates.put(node.id(), estimate(node) * StrictMath.pow(surprise, LEARNING_RATE));
+    double usual =
+        work.values().stream()
+            .mapToDouble(Work::nanosPerRow)
+            .sorted()
+            .toArray()[(work.size() - 1) / 2];
+    stalled.clear();
+    DoubleSummaryStatistics changes = new DoubleSummaryStatistics();
+    work.forEach((node, done) -> {
+      double slowness = done.nanosPerRow() / usual;
+      if (slowness < STALLED_SLOWNESS) {
+        History past = histories.computeIfAbsent(node, _ -> new History());
+        double log = StrictMath.log(slowness);
+        if (past.looks > 0) {
+          changes.accept(Math.abs(log - past.last));
+        }
+        past.add(log);
+      } else if (done.busyShare() >= BACKLOGGED) {
+        stalled.add(node);
+        histories.remove(node);
       }
+    });
+    if (changes.getCount() > 0) {
+      noise += (changes.getAverage() - noise) / Math.min(++noisyLooks, LASTING_LOOKS / 4);
     }
     return true;
   }
 
-  /** The live members with their new speeds, if a placement by those would be much quicker. */
-  public Optional<List<Member>> worthActingOn(ClusterView view) {
-    if (stagesSinceMove < stagesBetweenMoves) {
-      return Optional.empty();
-    }
-    List<Member> rated = view.live().stream().map(this::rated).toList();
-    List<ReplicaSet> now = view.placement();
-    double best = Placement.busiestWorker(Placement.balanced(now, rated), rated);
-    if (Placement.busiestWorker(now, rated) <= WORTHWHILE_GAIN * best) {
-      return Optional.empty();
-    }
-    stagesSinceMove = 0;
-    stagesBetweenMoves = Math.min(2 * stagesBetweenMoves, MOST_STAGES_BETWEEN_MOVES);
-    return Optional.of(rated);
+  /** Whether, at the last look, some node had a backlog and hardly moved. */
+  public boolean isAnyStalled() {
+    return !stalled.isEmpty();
   }
 
-  private Member rated(Member node) {
-    int speed = (int) Math.round(estimate(node) * Member.USUAL_SPEED);
-    return node.withSpeed(speed);
+  /** Whether the last look saw the node work, and not stall. */
+  public boolean wasMoving(NodeId node) {
+    return lastWork.containsKey(node) && slowness(node).isPresent();
   }
 
-  private double estimate(Member node) {
-    return estimates.getOrDefault(node.id(), (double) node.speed() / Member.USUAL_SPEED);
+  /** Whether the last look bore out at least half of the forecast that the node is slow. */
+  public boolean isStillAsSlow(NodeId node) {
+    History past = histories.get(node);
+    return past != null && (past.forecast() <= noise || past.last >= past.forecast() / 2);
   }
 
-  private static <T> double median(Collection<T> all, ToDoubleFunction<T> measure) {
-    return all.stream().mapToDouble(measure).sorted().toArray()[all.size() / 2];
+  /** The ratio of two forecasts that could well be chance. */
+  public double uncertainty() {
+    return StrictMath.exp(noise);
+  }
+
+  /** How many times as long as the typical node this one will take, if that is known. */
+  public OptionalDouble slowness(NodeId node) {
+    History past = histories.get(node);
+    return past == null || past.looks < FEWEST_LOOKS
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(StrictMath.exp(past.forecast()));
+  }
+
+  /** The share of the time before the last look for which the node's busiest worker had work. */
+  public double busyShare(NodeId node) {
+    Work work = lastWork.get(node);
+    return work == null ? 0 : work.busyShare();
+  }
+
+  public void forgetAll() {
+    histories.clear();
   }
 }

@@ -27,9 +27,4 @@ final class NodeWeights {
   int of(Member node) {
     return isSpared(node) ? TOKEN : PER_WORKER * node.identity().workers();
   }
-
-  /** Ownership goes by speed too. */
-  long capacity(Member node) {
-    return (long) of(node) * node.speed();
-  }
 }

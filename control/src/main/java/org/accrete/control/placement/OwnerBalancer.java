@@ -27,13 +27,12 @@ final class OwnerBalancer {
     this.owners = new ArrayList<>(placement.stream().map(ReplicaSet::owner).toList());
     owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
     NodeWeights weights = new NodeWeights(willing);
-    long capacity = willing.stream().mapToLong(weights::capacity).sum();
+    long capacity = willing.stream().mapToLong(weights::of).sum();
     Map<NodeId, Double> loadWithOneMore = new HashMap<>();
     int left = placement.size();
     for (Member node : willing) {
-      int share = (int) (placement.size() * weights.capacity(node) / capacity);
-      // A node without any partition would never show that it had become faster.
-      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / weights.capacity(node));
+      int share = (int) ((long) placement.size() * weights.of(node) / capacity);
+      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / weights.of(node));
       surplus.merge(node.id(), -share, Integer::sum);
       left -= share;
     }

@@ -15,10 +15,10 @@ import org.accrete.core.env.NodeId;
  * Places partitions.
  *
  * <p>A partition's owner and backup are in different racks whenever there are two, and otherwise on
- * different hosts. Nodes own partitions in proportion to their {@link NodeWeights} and their speed.
- * One owner's backups are scattered evenly, and so are one host's, so that when either dies its
- * work is too. Among many hosts they are scattered over only a few, to keep {@link Copysets} few.
- * {@link ColdReplicas} hold the further copies.
+ * different hosts. Nodes own partitions in proportion to their {@link NodeWeights} . One owner's
+ * backups are scattered evenly, and so are one host's, so that when either dies its work is too.
+ * Among many hosts they are scattered over only a few, to keep {@link Copysets} few. {@link
+ * ColdReplicas} hold the further copies.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
@@ -51,8 +51,8 @@ public final class Placement {
     return workers * Math.ceilDiv(each, step) * step + willing.size() - nodes.size();
   }
 
-  /** Whether equal shares, also after a loss, matter more here than shares by speed. */
-  static boolean isSmall(List<Member> nodes) {
+  /** Whether shares should be equal also after a loss. */
+  private static boolean isSmall(List<Member> nodes) {
     return ClusterSize.isSmall(nodes.size());
   }
 
@@ -153,7 +153,7 @@ public final class Placement {
     return busiestWorker(now, live) > leastGain * busiestWorker(then, live);
   }
 
-  /** The most partitions that any worker has for its speed, which is what a stage waits for. */
+  /** The most partitions that any worker has, which is what a stage waits for. */
   public static double busiestWorker(List<ReplicaSet> placement, List<Member> live) {
     ReplicaCounts counts = ReplicaCounts.exact(live, placement.size());
     placement.forEach(replicaSet -> counts.countOwner(replicaSet.owner()));

@@ -189,10 +189,7 @@ final class ReplicaCounts {
 
   double busiestWorker() {
     return live.values().stream()
-        .mapToDouble(node ->
-            Math.ceilDiv(node.owned, node.member.identity().workers())
-                * (double) Member.USUAL_SPEED
-                / node.member.speed())
+        .mapToDouble(node -> Math.ceilDiv(node.owned, node.member.identity().workers()))
         .max()
         .orElse(0);
   }

@@ -33,7 +33,6 @@ final class SmallQueryPlaces {
         .filter(member -> member.sickness().isEmpty() || !anyWell)
         .sorted(
             Comparator.comparing(Member::draining)
-                .thenComparing(member -> member.speed() < Member.USUAL_SPEED)
                 .thenComparing(member -> member.id().equals(view.epoch().leader()))
                 .thenComparing(Member::coordinator))
         .limit(MOST_NODES)

@@ -4,60 +4,53 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.control.api.Sickness;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.RetiredTags;
 import org.accrete.core.wire.Tag;
 
 /**
  * A node that has joined at some time. It is live from its admission until its eviction.
  *
- * @param speed of each of its workers, where a typical one has {@link #USUAL_SPEED}
  * @param coordinator a copy of what consensus has decided, for the nodes that take no part in it
  * @param retired whether it was drained and then left. It is remembered only so that it is still
  *     drained if it returns.
  */
 @Tag(3)
+@RetiredTags(4)
 public record Member(
     @Tag(1) NodeIdentity identity,
     @Tag(2) boolean live,
     @Tag(3) boolean draining,
-    @Tag(4) int speed,
     @Tag(5) boolean coordinator,
     @Tag(6) boolean retired,
     @Tag(7) Optional<Sickness> sickness)
     implements CatalogueEntry {
-  public static final int USUAL_SPEED = 20;
 
-  /** A live worker that has not been found slower or faster than the rest. */
   public static Member admitted(NodeIdentity identity) {
-    return new Member(identity, true, false, USUAL_SPEED, false, false, Optional.empty());
+    return new Member(identity, true, false, false, false, Optional.empty());
   }
 
   public Member evicted() {
-    return new Member(identity, false, draining, speed, coordinator, retired, sickness);
+    return new Member(identity, false, draining, coordinator, retired, sickness);
   }
 
   public Member asRetired() {
-    return new Member(identity, false, true, speed, coordinator, true, sickness);
+    return new Member(identity, false, true, coordinator, true, sickness);
   }
 
   public Member withDraining(boolean value) {
-    return new Member(identity, live, value, speed, coordinator, retired && value, sickness);
-  }
-
-  public Member withSpeed(int value) {
-    return new Member(identity, live, draining, value, coordinator, retired, sickness);
+    return new Member(identity, live, value, coordinator, retired && value, sickness);
   }
 
   public Member withCopies(int value) {
-    return new Member(
-        identity.withCopies(value), live, draining, speed, coordinator, retired, sickness);
+    return new Member(identity.withCopies(value), live, draining, coordinator, retired, sickness);
   }
 
   public Member withCoordinator(boolean value) {
-    return new Member(identity, live, draining, speed, value, retired, sickness);
+    return new Member(identity, live, draining, value, retired, sickness);
   }
 
   public Member withSickness(Optional<Sickness> value) {
-    return new Member(identity, live, draining, speed, coordinator, retired, value);
+    return new Member(identity, live, draining, coordinator, retired, value);
   }
 
   /** Whether it has no work because it is sick. */

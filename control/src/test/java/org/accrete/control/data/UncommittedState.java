@@ -17,6 +17,7 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Members;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.FusedQueries;
+import org.accrete.runtime.port.PlannedMoves;
 
 /** A working state for code that only edits it, so that the log need never answer. */
 public final class UncommittedState {
@@ -73,6 +74,7 @@ public final class UncommittedState {
         Runnable::run,
         new PlanningPool(clock, Runnable::run),
         _ -> Optional.empty(),
+        PlannedMoves.NONE,
         FusedQueries.NONE,
         _ -> new CompletableFuture<>(),
         _ -> {});

@@ -69,6 +69,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.FusedQueries;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassTask;
+import org.accrete.runtime.port.PlannedMoves;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.storage.manifest.StandInReport;
@@ -253,6 +254,7 @@ final class LeaderFixture implements Consensus {
               }
             }),
         _ -> progress,
+        PlannedMoves.NONE,
         fusedQueries,
         part ->
             CompletableFuture.completedFuture(answerFiles.get(part))

@@ -232,6 +232,9 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   public void update(StageAssignment latest) {
+    boolean wasDisturbed =
+        latest.epoch() != assignment.epoch()
+            && assignment.orders.placement().stream().allMatch(each -> each.successor().isEmpty());
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       sealer.job().ifPresent(SealJob::markUnconfirmed);
@@ -245,8 +248,7 @@ public final class OwnedPartition implements AutoCloseable {
     Replicas replicas = latest.orders.placement().get(partition.number());
     sealProgress.log().setBackups(latest.epoch(), replicas.backups());
     if (!latest.fragmentedPlan.isOnePass()) {
-      checkpointSender.setColdReplicas(
-          latest.epoch(), replicas.cold(), context.scheduler().nanos());
+      checkpointSender.setColdReplicas(replicas.cold(), wasDisturbed, context.scheduler().nanos());
     }
     boolean afterFault = latest.epoch() > latest.order.rewinds().getFirst().epoch();
     if (afterFault) {
@@ -254,6 +256,11 @@ public final class OwnedPartition implements AutoCloseable {
     }
     checkpointSender.setFurtherBackupsAwaited(replicas.movesSoon());
     checkpointSender.setBackups(latest.epoch(), replicas.backups(), afterFault);
+  }
+
+  /** Whether it is about to move. */
+  public boolean hasSuccessor() {
+    return assignment.orders.placement().get(partition.number()).successor().isPresent();
   }
 
   public boolean isRestored() {

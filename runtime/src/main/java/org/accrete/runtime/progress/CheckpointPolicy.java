@@ -3,6 +3,7 @@ package org.accrete.runtime.progress;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.TakeoverCost;
@@ -88,7 +89,8 @@ final class CheckpointPolicy {
 
   void observe(StageOrder order, Progress progress, long nowNanos) {
     double age = generations(nowNanos - startNanos);
-    int recoveries = order.rewinds().size() - 1;
+    long recoveries =
+        order.rewinds().stream().skip(1).filter(each -> each.point() == Rewind.NOTHING).count();
     double chunksPerNode = (double) progress.stateBytes() / nodes / limits.checkpointChunkBytes();
     mostPending = Math.max(mostPending, progress.pending());
 

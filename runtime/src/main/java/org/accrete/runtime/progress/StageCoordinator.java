@@ -11,6 +11,7 @@ import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.PlannedMoves;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
@@ -54,6 +55,7 @@ final class StageCoordinator {
   private final WavePacer pacer;
   private final CheckpointPolicy checkpointPolicy;
   private final DeltaSteppingWindow window;
+  private final StagePause pause;
   private StageOrder order;
   private Phase phase = Phase.RECOVERING;
   private GenerationClock generations;
@@ -94,6 +96,7 @@ final class StageCoordinator {
     pacer = new WavePacer(generationNanos, orders.members().size(), nowNanos);
     generations = new GenerationClock(0, generationNanos, nowNanos);
     window = new DeltaSteppingWindow(partitions, nowNanos);
+    pause = new StagePause(order.id(), epoch);
     usageNanos = nowNanos;
     update(order, orders.takeover(), nowNanos);
     publish.accept(metrics.record(epoch, phase, WaveReport.NONE, 0));
@@ -116,6 +119,10 @@ final class StageCoordinator {
       generations = new GenerationClock(order.rewinds().size() - 1, generationNanos, nowNanos);
       pacer.sendNow(nowNanos);
     }
+  }
+
+  void setPause(Optional<PlannedMoves.Pause> wanted) {
+    pause.follow(wanted);
   }
 
   long nanosToNextWave(long nowNanos) {
@@ -146,6 +153,7 @@ final class StageCoordinator {
         window.horizon(),
         window.ordersByAge(),
         admitsCentres,
+        pause.hasBegun(),
         circulatingRows,
         snapshot,
         gather,
@@ -215,13 +223,18 @@ final class StageCoordinator {
     generations.observe(
         report.activity().older(),
         report.workload().holdsBatches(),
-        nowNanos - metrics.startNanos,
+        // The youngest stages have the shortest generations.
+        pause.isWanted() && !pause.hasBegun() ? 0 : nowNanos - metrics.startNanos,
         nowNanos);
+    pause.observe(wave, report.counts().covers(), generations.current());
     checkpointed = report.workload().checkpointed();
     circulatingRows = report.workload().circulatingRows();
     admitsCentres = report.workload().frontier().shortfall() >= 0;
     window.observe(report.workload().frontier(), nowNanos);
-    if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
+    if (pause.isWanted()
+        || window.binds()
+        || termination.awaitsConfirmation()
+        || generations.awaitsConfirmation()) {
       pacer.sendNow(nowNanos);
     }
     // While a wave waits for a worker, so does the credit that others need. Little of that counts.
@@ -234,6 +247,7 @@ final class StageCoordinator {
       decisions.stuck(order.id(), epoch);
     } else if (report.workload().effort() != effort
         || report.workload().paused()
+        || pause.hasBegun()
         || order.suspended()) {
       effort = report.workload().effort();
       effortNanos = nowNanos;

@@ -17,10 +17,12 @@ import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.PlannedMoves;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.WorkerLoad;
 import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,8 @@ public final class WaveAgent implements Agent {
   private final Map<Long, RepeatedRows> repeatedRows = new LinkedHashMap<>();
   private final Map<Long, StageProgress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable ClusterOrders latest;
+  private volatile Optional<PlannedMoves.Pause> pause = Optional.empty();
+  private volatile List<WorkerLoad> loads = List.of();
   private @Nullable ClusterOrders orders;
   private WaveTree tree = WaveTree.NONE;
 
@@ -98,6 +102,16 @@ public final class WaveAgent implements Agent {
     mailbox.add(message);
   }
 
+  /** As {@link PlannedMoves#loads}. */
+  public List<WorkerLoad> loads() {
+    return loads;
+  }
+
+  /** As {@link PlannedMoves#setPause}. */
+  public void setPause(Optional<PlannedMoves.Pause> wanted) {
+    pause = wanted;
+  }
+
   public Optional<StageProgress> progress(long stage) {
     return Optional.ofNullable(progress.get(stage));
   }
@@ -119,6 +133,7 @@ public final class WaveAgent implements Agent {
       }
     }
     for (StageCoordinator coordinator : coordinators.values()) {
+      coordinator.setPause(pause);
       if (coordinator.nanosToNextWave(clock.getAsLong()) <= 0) {
         broadcast(coordinator.nextWave(clock.getAsLong()));
       }
@@ -230,6 +245,9 @@ public final class WaveAgent implements Agent {
     tree.parent().ifPresent(parent -> post.accept(parent, new Echo(echo.id(), openWave.sum)));
     StageCoordinator coordinator = coordinators.get(echo.id().stage());
     if (coordinator != null) {
+      if (openWave.wave.phase() == StageProgress.Phase.RUNNING && !openWave.sum.loads().isEmpty()) {
+        loads = openWave.sum.loads();
+      }
       coordinator.returned(openWave.wave, openWave.sum, coordinators.size(), clock.getAsLong());
     }
   }

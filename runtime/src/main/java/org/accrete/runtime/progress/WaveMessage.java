@@ -34,6 +34,7 @@ public sealed interface WaveMessage {
    *     DeltaSteppingWindow}
    * @param ordersByAge whether those stores must give up firing their best facts first
    * @param admitsCentres whether floods are short of pending facts, and so should begin more cells
+   * @param pausesFiring whether nothing may fire, because of a {@link StagePause}
    * @param circulatingRows what the last wave counted, from which workers size their batches
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    * @param collectedBytes for the next leader: see {@link RepeatedRows}
@@ -50,6 +51,7 @@ public sealed interface WaveMessage {
       long horizon,
       boolean ordersByAge,
       boolean admitsCentres,
+      boolean pausesFiring,
       long circulatingRows,
       long snapshot,
       Gather gather,

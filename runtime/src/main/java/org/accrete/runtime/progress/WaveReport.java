@@ -17,6 +17,7 @@ import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageFailure;
+import org.accrete.runtime.port.WorkerLoad;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
 
@@ -24,6 +25,7 @@ import org.accrete.runtime.state.FrontierStats;
  * What some workers answer to a wave. Reports add up in any order.
  *
  * @param usage by node, if the wave asked for it
+ * @param loads of the workers that have partitions and enough memory, if the wave asked for usage
  * @param failure why the stage cannot go on
  * @param refusal why the snapshot cannot be taken
  */
@@ -32,6 +34,7 @@ public record WaveReport(
     WorkerActivity activity,
     Workload workload,
     Map<NodeId, NodeUsage> usage,
+    List<WorkerLoad> loads,
     StageOutput output,
     Optional<StageFailure> failure,
     Optional<String> refusal) {
@@ -42,7 +45,8 @@ public record WaveReport(
    * How many partitions have got how far.
    *
    * @param answered those that are ready for the wave's phase; the wave counts only if all are
-   * @param covers what each of those covers, in a wave that is recovering
+   * @param covers what each of those covers, in a wave that is recovering. In one that pauses
+   *     firing, it is what the checkpoints cover of those that are about to move
    * @param restored those of them that have not been with their worker since the stage began
    * @param earliestRewind the earliest point, other than the start, to which all of them can rewind
    * @param longSaved a generation that every partition had saved some time ago
@@ -74,6 +78,10 @@ public record WaveReport(
           longSaved,
           0,
           0);
+    }
+
+    public static PartitionCounts saved(int partition, int generation) {
+      return new PartitionCounts(1, Map.of(partition, generation), Set.of(), 0, 0, 0, 0);
     }
 
     /** What those partitions cover that once had much more saved. */
@@ -211,6 +219,19 @@ public record WaveReport(
         NONE.activity,
         NONE.workload,
         Map.of(node, usage),
+        List.of(),
+        NONE.output,
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  public static WaveReport of(WorkerLoad load) {
+    return new WaveReport(
+        NONE.counts,
+        NONE.activity,
+        NONE.workload,
+        Map.of(),
+        List.of(load),
         NONE.output,
         Optional.empty(),
         Optional.empty());
@@ -243,7 +264,8 @@ public record WaveReport(
             false,
             0,
             false);
-    return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
+    return new WaveReport(
+        counts, WorkerActivity.NONE, nothing, Map.of(), List.of(), output, failure, refusal);
   }
 
   public WaveReport plus(WaveReport other) {
@@ -254,6 +276,9 @@ public record WaveReport(
         activity.plus(other.activity),
         workload.plus(other.workload),
         bothUsages,
+        other.loads.isEmpty()
+            ? loads
+            : Stream.concat(loads.stream(), other.loads.stream()).toList(),
         output.plus(other.output),
         StageFailure.moreSevere(failure, other.failure),
         refusal.or(other::refusal));

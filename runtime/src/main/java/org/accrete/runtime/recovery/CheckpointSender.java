@@ -133,8 +133,8 @@ public final class CheckpointSender {
   }
 
   /** To be followed by {@link #setBackups}. */
-  public void setColdReplicas(long currentEpoch, List<NodeId> placed, long nowNanos) {
-    cold.follow(placed, currentEpoch != epoch, nowNanos);
+  public void setColdReplicas(List<NodeId> placed, boolean afterFault, long nowNanos) {
+    cold.follow(placed, afterFault, nowNanos);
   }
 
   public void setBackups(long currentEpoch, List<NodeId> placed, boolean afterFault) {

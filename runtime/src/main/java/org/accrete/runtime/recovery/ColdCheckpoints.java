@@ -21,14 +21,14 @@ final class ColdCheckpoints {
   private boolean begun;
   private boolean givenUp;
 
-  void follow(List<NodeId> cold, boolean isNewEpoch, long nowNanos) {
+  void follow(List<NodeId> cold, boolean afterFault, long nowNanos) {
     Optional<NodeId> first = cold.stream().findFirst();
     if (!first.equals(replica)) {
       replica = first;
       begun = false;
       givenUp = false;
       peaceSinceNanos = nowNanos;
-    } else if (isNewEpoch) {
+    } else if (afterFault) {
       peaceSinceNanos = nowNanos;
     }
   }

@@ -366,6 +366,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** Leaves the facts alone if none is concerned, since they may be on disk. */
   @Override
   public int prepareRewind(int point, int ahead, int budget) {
+    // A firing that the last epoch cut short is known, and is no reason to look at every fact.
+    putBack();
     if (budget == 0 || !rewindScansFacts(point)) {
       return budget;
     } else if (rewoundPlaces == 0) {

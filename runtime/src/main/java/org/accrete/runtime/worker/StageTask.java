@@ -64,6 +64,7 @@ final class StageTask implements AutoCloseable {
   private Set<OwnedPartition> evaluated = Set.of();
   private boolean charged;
   private boolean pausedForCheckpoint;
+  private boolean pausedForMove;
   private @Nullable List<Rewind> rewinding;
   private @Nullable EpochEvaluation evaluation;
   private @Nullable StageFailure failure;
@@ -107,6 +108,7 @@ final class StageTask implements AutoCloseable {
   void update(StageAssignment latest) {
     if (latest.epoch() != assignment.epoch()) {
       endEvaluation();
+      pausedForMove = false;
       assigned = latest.partitionsOf(worker);
       failure = failure != null && failure.endsWithEpoch() ? null : failure;
       guarded(this::releaseUnassigned, false);
@@ -132,6 +134,15 @@ final class StageTask implements AutoCloseable {
         && nowNanos - startedNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
+  /** Empty unless its time for each row says how fast the node is. */
+  List<Integer> partitionsInMemory() {
+    return evaluation == null || recovery.isShort() ? List.of() : assigned;
+  }
+
+  long effort() {
+    return counters.effort;
+  }
+
   long nanosToFlush(long nowNanos) {
     return evaluation == null ? Long.MAX_VALUE : evaluation.nanosToFlush(nowNanos);
   }
@@ -154,6 +165,8 @@ final class StageTask implements AutoCloseable {
     }
     if (pausedForCheckpoint) {
       return Activity.WAITING_FOR_CHECKPOINT;
+    } else if (pausedForMove) {
+      return Activity.WAITING_FOR_RECOVERY;
     }
     return evaluation.lacksCredit() ? Activity.WAITING_FOR_CREDIT : Activity.WAITING_FOR_WORK;
   }
@@ -189,6 +202,7 @@ final class StageTask implements AutoCloseable {
     } else if (current == null) {
       return WaveReport.NONE;
     }
+    pausedForMove = wave.pausesFiring();
     WaveReport problems = waveHandler.apply(wave, assignment, current);
     return problems.plus(waveReporter.evaluating(wave, assignment, current));
   }
@@ -290,7 +304,9 @@ final class StageTask implements AutoCloseable {
       // Waiting for a seal to end must not look like a lost message.
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
-    work += current.step(budgetRows, !lagging && !assignment.order.suspended(), nowNanos);
+    work +=
+        current.step(
+            budgetRows, !lagging && !pausedForMove && !assignment.order.suspended(), nowNanos);
     pausedForCheckpoint = lagging;
     counters.copying.note(copyingWork, work, waitsForCopy);
     assignment.heap.check();

@@ -72,7 +72,7 @@ final class WaveHandler {
     owned.partition.drained(wave.drained());
     owned.savedHistory.observe(wave.checkpointed(), context.scheduler().nanos());
     owned.partition.allHaveCheckpointed(owned.savedHistory.longSaved(rewinds));
-    if (wave.wantsCheckpoints()) {
+    if (wave.wantsCheckpoints() || (owned.hasSuccessor() && wave.phase() == Phase.RUNNING)) {
       owned.checkpointSender.enable();
     }
   }

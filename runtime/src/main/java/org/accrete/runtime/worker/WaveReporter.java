@@ -113,6 +113,7 @@ final class WaveReporter {
         activity,
         workload,
         usage,
+        List.of(),
         StageOutput.NONE,
         Optional.empty(),
         Optional.empty());
@@ -132,7 +133,12 @@ final class WaveReporter {
                 context.limits().fewRows(),
                 assignment.symbols)
             : StageOutput.NONE;
-    return WaveReport.of(PartitionCounts.ANSWERED, rows);
+    return WaveReport.of(
+        wave.pausesFiring() && owned.hasSuccessor()
+            ? PartitionCounts.saved(
+                owned.partition.number(), owned.checkpointSender.confirmedCovers())
+            : PartitionCounts.ANSWERED,
+        rows);
   }
 
   private static WaveReport sealed(OwnedPartition owned, Wave wave) {

@@ -17,6 +17,7 @@ import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.SharedCredit;
 import org.accrete.runtime.port.StageFailure;
+import org.accrete.runtime.progress.WaveMessage;
 import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
@@ -59,7 +60,16 @@ public final class Worker implements Agent {
       currentStage = wave.id().stage();
       ScheduledTask scheduled = byStage.get(wave.id().stage());
       echoes.accept(
-          new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
+          new Echo(wave.id(), scheduled == null ? WaveReport.NONE : answer(scheduled.task)));
+    }
+
+    private WaveReport answer(StageTask task) {
+      WaveReport report = task.answer(wave);
+      List<Integer> partitions =
+          wave.gather() == WaveMessage.Gather.USAGE ? task.partitionsInMemory() : List.of();
+      return partitions.isEmpty()
+          ? report
+          : report.plus(WaveReport.of(load.read(task.assignment().epoch(), partitions)));
     }
   }
 
@@ -68,6 +78,7 @@ public final class Worker implements Agent {
   private final Consumer<Echo> echoes;
   private final LongQueryThrottle throttle;
   private final TimeMeter.Waiter waiter;
+  private final LoadMeter load = new LoadMeter();
   private final ByteSink buffer = new ByteSink();
   private final SharedCredit sharedCredit = new SharedCredit();
 
@@ -141,6 +152,7 @@ public final class Worker implements Agent {
   @Override
   public int step() {
     currentStage = NO_STAGE;
+    load.beginStep(context.scheduler().nanos());
     int work = 0;
     for (Runnable message; (message = mailbox.poll()) != null; work++) {
       adoptLatest();
@@ -194,8 +206,10 @@ public final class Worker implements Agent {
       }
       long fromNanos = context.scheduler().nanos();
       currentStage = scheduled.task.assignment().order.id();
+      long effort = scheduled.task.effort();
       int work = scheduled.task.step(yields ? throttle.stepRows() : context.limits().stepRows());
       if (work > 0) {
+        load.worked(work, scheduled.task.effort() - effort);
         long toNanos = context.scheduler().nanos();
         if (yields) {
           throttle.worked(nowNanos, toNanos, light, tasks.size() - light);

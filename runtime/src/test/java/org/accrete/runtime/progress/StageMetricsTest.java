@@ -90,6 +90,7 @@ class StageMetricsTest {
             WorkerActivity.NONE,
             WaveReport.NONE.workload(),
             usage,
+            List.of(),
             StageOutput.NONE,
             Optional.empty(),
             Optional.empty());

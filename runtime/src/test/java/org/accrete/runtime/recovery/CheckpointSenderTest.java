@@ -233,7 +233,7 @@ class CheckpointSenderTest {
 
   @Test
   void aColdReplicaGetsCheckpointsOnlyAfterAWhileAndNoneAfterItRefuses() {
-    checkpointSender.setColdReplicas(1, List.of(COLD), nowNanos);
+    checkpointSender.setColdReplicas(List.of(COLD), false, nowNanos);
     confirm(BACKUP);
     pass(33);
     assertEquals(List.of(), sentCold);
@@ -254,7 +254,7 @@ class CheckpointSenderTest {
   void aPartitionThatMayHaveGrownLargeBeginsNoStreamForAColdReplica() {
     confirm(BACKUP);
     pass(60);
-    checkpointSender.setColdReplicas(1, List.of(COLD), nowNanos);
+    checkpointSender.setColdReplicas(List.of(COLD), false, nowNanos);
     pass(60);
     assertEquals(1, sentOf(Chunk.class).size());
     assertEquals(List.of(), sentCold);

@@ -407,6 +407,11 @@ public final class DrillCluster {
     inject(FaultType.BLACKOUT, nodes().getFirst(), SECOND);
   }
 
+  /** Until it restarts, the node's workers take so many times as long. */
+  public void slowDown(NodeId node, int times) {
+    cluster.machine(node).incarnation().ifPresent(each -> each.process().setSlowdown(times));
+  }
+
   /** Gives every disk the same capacity. */
   public void limitDisks(long bytes) {
     cluster.machines.forEach(machine -> machine.disk.setCapacity(bytes));

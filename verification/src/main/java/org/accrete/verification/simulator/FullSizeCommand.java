@@ -40,10 +40,15 @@ final class FullSizeCommand implements Runnable {
       description = "When no machine slows or pauses: ${COMPLETION-CANDIDATES}.")
   private FullSizeRun.Steady steady = FullSizeRun.Steady.NEVER;
 
-  @Option(names = "--slow", description = "The last machine keeps this share of its speed in queries.")
+  @Option(
+      names = "--slow",
+      description = "The last machine keeps this share of its speed in queries.")
   private double slow = 1;
 
-  @Option(names = "--lose", split = ",", description = "A node is killed after so many seconds of each query.")
+  @Option(
+      names = "--lose",
+      split = ",",
+      description = "A node is killed after so many seconds of each query.")
   private List<Integer> losses = List.of();
 
   @Option(
@@ -62,7 +67,8 @@ final class FullSizeCommand implements Runnable {
     if (!(slow > 0 && slow <= 1) || losses.size() * jobs.size() > nodes - FEWEST_NODES) {
       throw new CommandLine.ParameterException(
           spec.commandLine(),
-          "Give a --slow above 0 and up to 1, and --lose no node of the first %d.".formatted(FEWEST_NODES));
+          "Give a --slow above 0 and up to 1, and --lose no node of the first %d."
+              .formatted(FEWEST_NODES));
     }
     ScenarioBatch.silenceNodes();
     try (FullSizeRun run =

@@ -1,5 +1,4 @@
 package org.accrete.verification.simulator;
-import java.util.function.DoubleSupplier;
 
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -45,9 +45,7 @@ import org.accrete.workloads.GeneratorSpec;
 import org.accrete.workloads.direct.DirectSolver;
 import org.accrete.workloads.direct.OutputDigest;
 
-/**
- * The main job on a simulated cluster of rented machines. 
- */
+/** The main job on a simulated cluster of rented machines. */
 final class FullSizeRun implements AutoCloseable {
   private static final int BLOCKS_PER_NODE = 18;
   private static final long PATIENCE = 7200 * SECOND;
@@ -131,7 +129,8 @@ final class FullSizeRun implements AutoCloseable {
       DoubleSupplier speed = speeds.nextMachine();
       boolean isLast = machine.id.equals(cluster.machines.getLast().id);
       SharedProcessors processors =
-          new SharedProcessors(timeline, () -> speed.getAsDouble() * (isLast ? speedOfLast : 1), random.bits());
+          new SharedProcessors(
+              timeline, () -> speed.getAsDouble() * (isLast ? speedOfLast : 1), random.bits());
       machine.payCosts((process, network) -> {
         speeds.keepPausing(timeline, process);
         CostedProcess costed =
