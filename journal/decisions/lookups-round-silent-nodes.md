@@ -25,6 +25,18 @@ They cover the first three rows above together, and were taken with 200 ms for t
 
 The simulator has neither the client nor `PartRowReader`. `HedgedRpcTest` counts the holders that a read asks.
 
+## On real processes, it is not shown
+
+We had only three cores, of a machine whose load was 60 to 85, for four nodes and the client. One question by itself took 0.2 s there, and 0.05 s on a quiet machine.
+The command was `bin/benchmark --scenarios galaxies --rows 400k --nodes 4 --threads 1 --memory 1500M --repeats 3 --seed 1 --programs 'noise|silence'`.
+
+| beside two heavy queries, on noisy nodes | median | 99th percentile |
+| --- | --- | --- |
+| before, at 7 questions a second, with the simulator on the same cores | 121 s | 163 s |
+| after, at 3 a second | 5.8 s | 123 s |
+
+The rows cannot be compared, and both are collapses. We kept no logs, so it is a guess that the cause is the overload described below. Both runs were stopped before the phase with silent nodes had ended, and before the comparison with stages.
+
 ## What is left
 
 - **A silent leader** still costs an election, and some seconds.
