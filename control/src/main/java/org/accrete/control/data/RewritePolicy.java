@@ -13,6 +13,7 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RowOrigin;
 
 /**
  * Chooses the segments of a relation that should become one. Only time depends on this, never an
@@ -21,6 +22,10 @@ import org.accrete.core.plan.Table;
  * <p>Segments that lack the relation's layout come first. Then compaction is size-tiered, so a
  * relation of n appends has about log n segments, and a row is merged about log n times. A relation
  * is merged whole only when it has stopped growing, which is judged by what the merge would cost.
+ *
+ * <p>A large relation that refreshes read or write is never merged whole, or each snapshot would
+ * write all earlier ones again. Its latest segments also stay apart, so that their bounds let a
+ * refresh skip the others.
  */
 record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
   /** Fewer segments of like size are not worth a merge while more may come. */
@@ -28,6 +33,12 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
 
   /** Each costs every probe another run. */
   private static final int MOST_TAGS_APART = 8;
+
+  /** The new snapshot, and the two that a rule may join it with. */
+  private static final int LATEST_APART = 3;
+
+  /** So few rows cost no more to merge than their files cost to keep apart. */
+  private static final long FEW_ROWS = 1 << 17;
 
   private static final long QUIET_MILLIS = 1_000;
 
@@ -98,11 +109,16 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
       SegmentBoundaries boundaries,
       Set<Long> tagEnds,
       long idleMillis) {
+    List<Table> rows = tables(relation.tables());
+    boolean isRefreshed =
+        rows.stream().mapToLong(each -> each.statistics().rows()).sum() > FEW_ROWS
+            && (relation.origin() == RowOrigin.SAVED || boundaries.isFollowed(rows.getFirst()));
+    int apart = isRefreshed ? LATEST_APART : 0;
     return Stream.of(relation.tables(), relation.removed())
-        .filter(ids -> ids.size() > 1)
-        .map(this::tables)
+        .filter(ids -> ids.size() - apart > 1)
+        .map(ids -> tables(ids.subList(0, ids.size() - apart)))
         .flatMap(segments -> groups(segments, boundaries.within(segments)).stream())
-        .flatMap(group -> candidates(group, tagEnds, idleMillis))
+        .flatMap(group -> candidates(group, tagEnds, isRefreshed ? 0 : idleMillis))
         .filter(chosen -> chosen.size() > 1)
         .findFirst()
         .orElse(List.of());

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RefreshEntry;
@@ -26,9 +28,23 @@ final class SegmentBoundaries {
 
   private final Catalogue state;
   private @Nullable Map<Long, SortedSet<Long>> byRelation;
+  private @Nullable Set<Long> followed;
 
   SegmentBoundaries(Catalogue state) {
     this.state = state;
+  }
+
+  /** Whether some saved relation will continue from a version of the one that has this segment. */
+  boolean isFollowed(Table segment) {
+    if (followed == null) {
+      followed =
+          state.all(RecipeEntry.class).stream()
+              .flatMap(recipe -> recipe.baseline().inputs().values().stream())
+              .flatMap(List::stream)
+              .map(Table.Span::relation)
+              .collect(Collectors.toSet());
+    }
+    return followed.contains(segment.span().orElseThrow().relation());
   }
 
   /** Those between these segments of one relation. */
