@@ -14,7 +14,7 @@ _POLL_SECONDS = 0.25
 
 
 def run(connection: Connection, dataset: str, progress: bool | None) -> dict[str, Any]:
-    """Returns the complete refresh's status. Whatever it left stale gets a warning."""
+    """Returns the complete refresh's status. What it left stale or ran afresh gets a warning."""
     status: dict[str, Any] = connection.json("POST", change("datasets", dataset, "refresh"))
     with Bar(progress) as bar:
         while status["state"] in ("queued", "running"):

@@ -14,6 +14,7 @@ tip(y) :- edge(_, y), !edge(y, _).
 .error "{x} leads to itself" :- edge(x, x).
 """
 CHAINS = 200_000
+HALOES = 20_000
 
 
 def grow(cluster: accrete.Cluster, dataset: str, first: int, count: int) -> None:
@@ -75,3 +76,59 @@ def test_a_check_that_fails_leaves_everything_stale(cluster: accrete.Cluster) ->
         cluster.refresh("looped")
     with pytest.raises(accrete.InputError, match="`accrete refresh looped` computes only"):
         saved(cluster, "looped")
+
+
+def add_snapshots(cluster: accrete.Cluster, dataset: str, first: int, end: int) -> None:
+    """Haloes of one particle each. So many have their ids checked by a correlated count."""
+    snapshot, particle = numpy.divmod(numpy.arange(first * HALOES, end * HALOES), HALOES)
+    halo = snapshot * 10**6 + (particle + snapshot) % HALOES
+    ones, numbers = numpy.ones_like(halo), numpy.arange(first, end)
+    relations = {
+        "member": {"particle": particle, "snapshot": snapshot, "halo": halo},
+        "catalogue": {
+            "halo": halo,
+            "snapshot": snapshot,
+            "particles": ones,
+            "mass": ones * 1.0,
+            "host": halo,
+        },
+        "scale": {"snapshot": numbers, "factor": (numbers + 1) / 100},
+    }
+    cluster.load(dataset, relations, append=first > 0)
+
+
+def require_trees(cluster: accrete.Cluster, dataset: str, snapshots: int) -> None:
+    rows = cluster.query("?- halo(h, d, _, _, _).", dataset)["answer"]
+    rows = rows[numpy.argsort(rows["h"])]
+    snapshot, number = numpy.divmod(numpy.arange(snapshots * HALOES), HALOES)
+    later = (snapshot + 1) * 10**6 + (number + 1) % HALOES
+    assert numpy.array_equal(rows["h"], snapshot * 10**6 + number)
+    assert numpy.array_equal(rows["d"], numpy.where(snapshot + 1 < snapshots, later, -1))
+
+
+def test_trees_are_continued_among_tags_and_restores(
+    cluster: accrete.Cluster, allowed: Path
+) -> None:
+    add_snapshots(cluster, "trees", 0, 8)
+    cluster.query('.include "overlap-trees"', "trees", save_as="trees")
+    tags = {}
+    for snapshots in (8, 9):
+        tags[snapshots] = cluster.tag("trees", f"of-{snapshots}")
+        add_snapshots(cluster, "trees", snapshots, snapshots + 1)
+        assert cluster.refresh("trees")["notes"] == []
+    for snapshots, dataset in {**tags, 10: "trees"}.items():
+        require_trees(cluster, dataset, snapshots)
+
+    cluster.backup("trees", allowed / "backups" / "trees")
+    cluster.restore("trees-again", allowed / "backups" / "trees")
+    add_snapshots(cluster, "trees-again", 10, 11)
+    with pytest.warns(accrete.ProgramWarning, match="all of halo was computed afresh"):
+        cluster.refresh("trees-again")
+    add_snapshots(cluster, "trees-again", 11, 12)
+    assert cluster.refresh("trees-again")["notes"] == []
+    require_trees(cluster, "trees-again", 12)
+
+    twin = {"halo": [5], "snapshot": [0], "particles": [2], "mass": [2.0], "host": [5]}
+    cluster.load("trees", {"catalogue": twin}, append=True)
+    with pytest.raises(accrete.QueryFailed, match="2 haloes of the catalogue have the id 5"):
+        cluster.refresh("trees")

@@ -64,6 +64,9 @@ final class LogicalPlan {
             statistics(),
             Optimizer.passesWithout(Lists.concat(program.disabledPasses(), leftOut)));
     named = StructuralIdentity.assign(optimized.program());
+    if (context.saving().isPresent()) {
+      statistics().update(named);
+    }
     tombstones = new Tombstones(lowered.inputs().values(), context);
   }
 

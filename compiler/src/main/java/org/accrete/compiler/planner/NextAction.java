@@ -28,10 +28,12 @@ public sealed interface NextAction {
    *     exactly once, with columns in the order declared
    * @param changes what to store, if the query saves its outputs: those first, in their order. A
    *     refresh has only these.
+   * @param notes for a refresh, what it had to compute whole, and why
    */
-  record Done(Map<String, Table> answers, List<SavedChange> changes) implements NextAction {
+  record Done(Map<String, Table> answers, List<SavedChange> changes, List<String> notes)
+      implements NextAction {
     public Done(Map<String, Table> answers) {
-      this(answers, List.of());
+      this(answers, List.of(), List.of());
     }
 
     /** Those that must be safe before the query is called complete. */

@@ -69,8 +69,8 @@ public final class Planner {
   }
 
   private static NextAction decide(Program program, PlanningContext context, LogicalPlan plan) {
-    Worklist worklist = plan.worklist();
-    Optional<SavePlanner> save = savePlanner(program, plan, worklist);
+    Optional<SavePlanner> save = savePlanner(program, plan, context);
+    Worklist worklist = save.map(SavePlanner::worklist).orElseGet(plan::worklist);
     BooleanSupplier goal = goal(plan, worklist, save);
     // A check reads whole relations, which are far cheaper to have once their deltas are finished.
     if (save.filter(SavePlanner::continues).isPresent() && !goal.getAsBoolean()) {
@@ -94,16 +94,11 @@ public final class Planner {
   }
 
   private static Optional<SavePlanner> savePlanner(
-      Program program, LogicalPlan plan, Worklist worklist) {
-    PlanningContext context = worklist.context();
-    return context
-        .saving()
-        .map(_ ->
-            new SavePlanner(
-                program,
-                plan,
-                worklist,
-                !context.errors().isEmpty() || violation(program, context).isPresent()));
+      Program program, LogicalPlan plan, PlanningContext context) {
+    boolean mayFail =
+        context.saving().isPresent()
+            && (!context.errors().isEmpty() || violation(program, context).isPresent());
+    return context.saving().map(_ -> SavePlanner.of(program, plan, context, mayFail));
   }
 
   /** Needs all that the query must derive, and says whether it is finished. */
@@ -134,8 +129,9 @@ public final class Planner {
   public static boolean isWorthReplanning(
       Program program, PlanningContext context, Map<String, Long> observedRows) {
     LogicalPlan plan = new LogicalPlan(program, context);
-    Worklist worklist = plan.worklist();
-    var _ = goal(plan, worklist, savePlanner(program, plan, worklist)).getAsBoolean();
+    Optional<SavePlanner> save = savePlanner(program, plan, context);
+    Worklist worklist = save.map(SavePlanner::worklist).orElseGet(plan::worklist);
+    var _ = goal(plan, worklist, save).getAsBoolean();
     return worklist.isWorthReplanning(observedRows);
   }
 

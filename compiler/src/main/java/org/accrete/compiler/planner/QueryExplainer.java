@@ -3,6 +3,7 @@ package org.accrete.compiler.planner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.stage.StageBuilder;
@@ -61,7 +62,7 @@ final class QueryExplainer {
     LogicalPlan plan = new LogicalPlan(program, imagined(real));
     OptimizerPrinter optimizer = new OptimizerPrinter(program, plan);
     if (real.saving().isPresent()) {
-      SavePlanner save = new SavePlanner(program, plan, plan.worklist(), false);
+      SavePlanner save = new SavePlanner(program, plan, false, Optional.empty());
       if (save.continues()) {
         return save.explain() + optimizer.warnings();
       }

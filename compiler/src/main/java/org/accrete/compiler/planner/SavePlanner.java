@@ -1,6 +1,7 @@
 package org.accrete.compiler.planner;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.incremental.Maintenance;
 import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.compiler.planner.incremental.SavedIdentities;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.order.SortPlanner;
@@ -26,7 +28,9 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Derivation;
+import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
@@ -40,6 +44,12 @@ final class SavePlanner {
   /** Intermediates may have so many rows for each of the inputs and outputs, or none is kept. */
   private static final int MOST_GROWTH = 2;
 
+  /**
+   * Begins the name of an empty table, which records that the query gave up its delta rules and
+   * why. If it is lost they are only tried again.
+   */
+  private static final String GIVEN_UP = "a fresh run, since ";
+
   private final Program written;
   private final LogicalPlan plan;
   private final LogicalProgram program;
@@ -52,15 +62,33 @@ final class SavePlanner {
   private final Maintenance maintenance;
   private final Optional<String> obstacle;
   private final SavedTables tables;
+  private final Optional<String> setback;
   private Optional<Boolean> isMaintained = Optional.empty();
 
   /** A query that {@code mayFail} is run afresh, so that it fails just as a fresh run does. */
-  SavePlanner(Program written, LogicalPlan plan, Worklist worklist, boolean mayFail) {
+  static SavePlanner of(
+      Program written, LogicalPlan plan, PlanningContext context, boolean mayFail) {
+    Optional<String> setback =
+        context.sealed().keySet().stream()
+            .filter(name -> name.startsWith(GIVEN_UP))
+            .map(name -> name.substring(GIVEN_UP.length()))
+            .min(Comparator.naturalOrder());
+    SavePlanner first = new SavePlanner(written, plan, mayFail, setback);
+    if (!first.continues() || first.isMaintained()) {
+      return first;
+    }
+    setback = first.maintenance.setback();
+    return setback.isEmpty() ? first : new SavePlanner(written, plan, mayFail, setback);
+  }
+
+  /** It has a worklist of its own, in which nothing has been needed yet. */
+  SavePlanner(Program written, LogicalPlan plan, boolean mayFail, Optional<String> setback) {
     this.written = written;
     this.plan = plan;
-    this.worklist = worklist;
+    this.setback = setback;
+    worklist = plan.worklist();
     program = plan.optimized();
-    plan.statistics().update(program);
+
     context = worklist.context();
     saving = context.saving().orElseThrow();
     formerVersions =
@@ -79,8 +107,12 @@ final class SavePlanner {
             earlier(),
             worklist,
             stratum -> StratumRegistrar.enter(stratum, worklist));
-    obstacle = mayFail ? Optional.of("a rule may have failed") : obstacle();
+    obstacle = mayFail ? Optional.of("a rule may have failed") : setback.or(this::obstacle);
     tables = new SavedTables(worklist);
+  }
+
+  Worklist worklist() {
+    return worklist;
   }
 
   boolean continues() {
@@ -96,11 +128,44 @@ final class SavePlanner {
   /** Needs all that must be derived, and says whether it is finished. */
   boolean needRelations() {
     if (continues()) {
-      isMaintained = isMaintained.or(() -> Optional.of(maintenance.advance()));
-      return isMaintained.orElseThrow()
+      return isMaintained()
           && worklist.needAll(sortedOutputs().map(SortPlanner::answerOf).toList());
     }
-    return worklist.needAll(Lists.concat(plan.results(), intermediates()));
+    boolean isRecorded = setback.map(this::record).orElse(true);
+    return worklist.needAll(Lists.concat(plan.results(), intermediates())) && isRecorded;
+  }
+
+  private boolean isMaintained() {
+    isMaintained = isMaintained.or(() -> Optional.of(maintenance.advance()));
+    return isMaintained.orElseThrow();
+  }
+
+  /** Until it is recorded, the tables that showed it are kept. Says whether it is. */
+  private boolean record(String reason) {
+    Definition marker =
+        new Definition(
+            GIVEN_UP + reason, List.of(Type.NUMBER), Merge.SET, new Definition.Free(), List.of());
+    if (worklist.need(worklist.define(marker.stored())).isPresent()) {
+      return true;
+    }
+    context
+        .sealed()
+        .forEach((name, table) -> {
+          if (!table.isCached()) {
+            worklist.need(name);
+          }
+        });
+    return false;
+  }
+
+  /** What a refresh tells its user about all that it did not continue. */
+  private List<String> notes() {
+    String outputs = String.join(", ", saving.outputs());
+    return saving.formerInputs().isEmpty()
+        ? List.of()
+        : obstacle
+            .map(why -> List.of("all of " + outputs + " was computed afresh, since " + why))
+            .orElseGet(maintenance::wholeStrata);
   }
 
   /** Once the relations are finished: the query's end, or else it needs the tables to store. */
@@ -125,7 +190,7 @@ final class SavePlanner {
         .forEach(each -> answers.replace(each.name(), each.added().orElseThrow()));
     sortedOutputs()
         .forEach(each -> answers.put(each.name(), context.table(SortPlanner.answerOf(each))));
-    return Optional.of(new NextAction.Done(answers, all));
+    return Optional.of(new NextAction.Done(answers, all, notes()));
   }
 
   private Stream<Relation> sortedOutputs() {
@@ -180,18 +245,36 @@ final class SavePlanner {
     }
     Set<String> unwanted = new HashSet<>(Maintenance.tinyRelations(program, plan.statistics()));
     unwanted.addAll(Lists.concat(saving.outputs(), checks()));
+    Set<String> alwaysKept =
+        program.strata().stream()
+            .filter(stratum -> !Maintenance.canBeVirtual(stratum))
+            .flatMap(stratum -> Lists.without(stratum.results(), unwanted).stream())
+            .collect(Collectors.toSet());
     return program.strata().stream()
-        .filter(stratum -> !Maintenance.canBeVirtual(stratum) || isSmallerThanItsInputs(stratum))
+        .filter(stratum ->
+            !Maintenance.canBeVirtual(stratum) || isSmallerThanItsInputs(stratum, alwaysKept))
         .flatMap(stratum -> Lists.without(stratum.results(), unwanted).stream())
         .toList();
   }
 
-  private boolean isSmallerThanItsInputs(LogicalProgram.Stratum set) {
+  private boolean isSmallerThanItsInputs(LogicalProgram.Stratum set, Set<String> alwaysKept) {
     Table table = context.sealed().get(set.names().getFirst());
     return table != null
         && (double) table.statistics().rows()
                 * context.thresholds().requiredRatio(WORTHWHILE_REDUCTION)
-            <= plan.statistics().largest(set.inputs());
+            <= set.inputs().stream()
+                .mapToDouble(name -> rowsOfInput(name, alwaysKept))
+                .max()
+                .orElse(0);
+  }
+
+  /** The table of any other relation may have been dropped by now. */
+  private double rowsOfInput(String relation, Set<String> alwaysKept) {
+    return Optional.of(relation)
+        .filter(alwaysKept::contains)
+        .flatMap(worklist::need)
+        .map(rows -> (double) rows.rows())
+        .orElseGet(() -> plan.statistics().rows(relation));
   }
 
   /** An error that was met and cleared might count after an append, without being met again. */

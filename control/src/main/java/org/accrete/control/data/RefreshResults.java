@@ -11,7 +11,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Recipe;
@@ -28,6 +28,7 @@ import org.accrete.control.state.StaleRelation;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TablePin;
 import org.accrete.core.plan.Table;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.table.Statistics;
 
 /**
@@ -160,7 +161,7 @@ public final class RefreshResults {
   public Map<String, QueryOutcome.SavedAnswer> add(
       SubmissionEntry query,
       List<Recipe.Lookup> lookups,
-      List<SavedChange> derived,
+      NextAction.Done done,
       Map<String, Table> sorted) {
     RefreshEntry refresh =
         state.all(RefreshEntry.class).stream()
@@ -168,7 +169,7 @@ public final class RefreshResults {
             .findAny()
             .orElseThrow();
     RefreshEntry.Work work = refresh.work().orElseThrow();
-    List<RelationChange> changes = RelationChanges.named(query, derived);
+    List<RelationChange> changes = RelationChanges.named(query, done.changes());
     long version = Table.Span.pendingVersion(query.query());
     List<RefreshEntry.Result> results = new ArrayList<>(work.results());
     results.add(
@@ -199,7 +200,7 @@ public final class RefreshResults {
         refresh
             .with(work.next(snapshot, List.copyOf(results)))
             .withRefreshed(names)
-            .withSkipped(staysStale ? names : List.of(), List.of()));
+            .withSkipped(staysStale ? names : List.of(), notesOn(refresh, done, names)));
     String pin = refresh.dataset() + "/" + outputs.getFirst().name();
     long untilMillis = workingState.millis() + FETCH_MILLIS;
     workingState.put(
@@ -215,6 +216,26 @@ public final class RefreshResults {
       workingState.put(new TablePin("sorted/" + pin, tables, untilMillis).unconditional());
     }
     return answers;
+  }
+
+  /**
+   * The planner cannot tell why it was given nothing. Room is left for notes on what is skipped.
+   */
+  private List<String> notesOn(RefreshEntry refresh, NextAction.Done done, List<String> outputs) {
+    if (refresh.notes().size() >= RefreshEntry.MOST_NOTES / 2) {
+      return List.of();
+    }
+    return refresh.queries().reversed().stream()
+        .skip(1)
+        .limit(1)
+        .flatMap(query -> state.find(QueryOutcome.class, query).stream())
+        .filter(outcome -> outcome.state() == QueryState.FAILED)
+        .map(failed ->
+            List.of(
+                "all of %s was computed afresh, since query %d, which sought only the changes, failed"
+                    .formatted(String.join(", ", outputs), failed.query())))
+        .findAny()
+        .orElse(done.notes());
   }
 
   private static QueryOutcome.SavedAnswer answerOf(StoredRelation output, Catalogue state) {

@@ -82,7 +82,7 @@ final class QueryFinisher {
     SubmissionEntry submission = run.submission;
     if (submission.target().refreshed().isPresent()) {
       Map<String, QueryOutcome.SavedAnswer> saved =
-          refreshes.add(submission, lookupsOf(run), done.changes(), sortedAnswers(run, done));
+          refreshes.add(submission, lookupsOf(run), done, sortedAnswers(run, done));
       end(run, QueryState.COMPLETE, "", Map.of(), submission.notes());
       workingState.put(state.get(QueryOutcome.class, run.id()).with(saved));
       return;

@@ -32,7 +32,7 @@ public record RefreshEntry(
     @Tag(10) List<String> notes,
     @Tag(11) Optional<Work> work)
     implements CatalogueEntry {
-  private static final int MOST_NOTES = 20;
+  public static final int MOST_NOTES = 20;
 
   /**
    * What a refresh has done, and has yet to do.

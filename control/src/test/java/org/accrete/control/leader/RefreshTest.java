@@ -16,6 +16,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.RefreshEntry;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.StageFailure;
@@ -123,7 +124,25 @@ class RefreshTest extends SavingScenario {
 
     assertEquals(List.of("reach", "next"), end(refresh).refreshed());
     assertEquals(3, status(refresh).queries().size());
+    String note = status(refresh).notes().getFirst();
+    assertTrue(note.matches("all of reach was computed afresh, since query \\d+, .* failed"), note);
     assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void compactionLeavesTheOldestAndTheLatestRowsOfALargeInputAlone() {
+    for (int snapshot = 0; snapshot < 6; snapshot++) {
+      end(begin("r" + snapshot));
+      append(10);
+    }
+    List<Long> segments = edge().tables();
+    cluster.pass(60_000);
+    assertEquals(
+        List.of(segments.subList(1, 5)),
+        cluster.state().all(Rewrite.class).stream()
+            .filter(rewrite -> rewrite.relation().equals("edge"))
+            .map(Rewrite::segments)
+            .toList());
   }
 
   @Test

@@ -20,7 +20,10 @@ final class ArrivingSnapshots {
   private static final int PARTICLES = 30;
 
   /** The galaxies are in the first to come. A program fails while it lacks one in between. */
-  private final Deque<Integer> waiting = new ArrayDeque<>(List.of(3, 2, 4, 5, 1, 7, 6, 8, 0, 9));
+  private static final List<Integer> SHUFFLED = List.of(3, 2, 4, 5, 1, 7, 6, 8, 0, 9);
+
+  private final Deque<Integer> waiting;
+  private final boolean idsRise;
 
   private final Program program;
   private final InterpretedQuery query;
@@ -28,6 +31,18 @@ final class ArrivingSnapshots {
   private final Map<String, List<List<Value>>> rows = new TreeMap<>();
 
   ArrivingSnapshots(String text, InterpretedQuery query, Random random) {
+    this(text, query, random, SHUFFLED, false);
+  }
+
+  /** So many snapshots that come in order, and whose haloes' ids rise with time. */
+  static ArrivingSnapshots inOrder(int count, String text, InterpretedQuery query, Random random) {
+    return new ArrivingSnapshots(text, query, random, Lists.upTo(count), true);
+  }
+
+  private ArrivingSnapshots(
+      String text, InterpretedQuery query, Random random, List<Integer> order, boolean idsRise) {
+    waiting = new ArrayDeque<>(order);
+    this.idsRise = idsRise;
     program =
         Compiler.compile(
             Example.FILE, text.replace("min_shared: number = 10", "min_shared: number = 2"));
@@ -95,8 +110,8 @@ final class ArrivingSnapshots {
     return next;
   }
 
-  /** Ids do not rise with time, so no bounds tell the snapshots apart. */
-  private static int id(int snapshot, int halo) {
-    return 100 * halo + snapshot * 7 % 11;
+  /** Unless ids rise with time, their bounds do not tell the snapshots apart. */
+  private int id(int snapshot, int halo) {
+    return idsRise ? 100 * snapshot + halo : 100 * halo + snapshot * 7 % 11;
   }
 }

@@ -193,7 +193,7 @@ final class InterpretedQuery {
       NextAction next = Planner.next(program, context(), logicalPlan);
       onPlan.accept(next, logicalPlan);
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
-        if (next instanceof NextAction.Done(Map<String, Table> answers, _)) {
+        if (next instanceof NextAction.Done(Map<String, Table> answers, _, _)) {
           program.outputs().stream()
               .filter(output -> SortPlanner.isSorted(output) || saving.isEmpty())
               .forEach(output ->

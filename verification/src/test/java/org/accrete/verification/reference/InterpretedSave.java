@@ -32,6 +32,9 @@ final class InterpretedSave {
   /** Whether the last run left some output's unchanged rows where they were. */
   boolean hasContinued;
 
+  /** What the last run said that it had computed whole. */
+  List<String> notes = List.of();
+
   InterpretedSave(Program program, InterpretedQuery query) {
     this.program = program;
     this.query = query;
@@ -54,8 +57,9 @@ final class InterpretedSave {
     if (expected instanceof Outcome.Fixpoint(var relations)) {
       Map<String, Stored> next = new HashMap<>();
       Map<String, Set<List<Value>>> outputs = new HashMap<>();
-      for (SavedChange change :
-          assertInstanceOf(NextAction.Done.class, end, end::toString).changes()) {
+      NextAction.Done done = assertInstanceOf(NextAction.Done.class, end, end::toString);
+      notes = done.notes();
+      for (SavedChange change : done.changes()) {
         Stored now = apply(change);
         Set<List<Value>> rows = rowsOf(now);
         change.identity().ifPresent(identity -> next.put(identity, now));

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.compiler.Compiler;
@@ -118,6 +119,40 @@ class RefreshesAgreeTest {
       assertTrue(withheld > 0 || expected instanceof Outcome.Fixpoint);
       save.run(expected, 0);
     }
+  }
+
+  /**
+   * Narrow segments, sums that shift their bounds, and counts that are taken where they are asked.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "out(x, z) :- a(x, y), b(y + 1, z), !b(x - 2, _).",
+        "out(x, z) :- a(x, y), g = range(1, 3), (b(y + g, z); a(g - x + 9, z)).",
+        "out(x, z) :- a(x, y), t = y + 9223372036854775790, b(t, z); a(x, z), z != 7.",
+        "out(x, z) :- a(x, y), b(30 / (19 - y), z), a(z, _).",
+        "out(x, y) :- a(x, y), !b(y, _). .error \"{x} has {n}\" :- b(x, _), n = count : { a(x, _)"
+            + " }, n > 1.",
+        "out(x, y) :- b(x, y). .error \"{x} lacks\" :- b(x, 3), n = count : { a(x, _) }, n = 0.",
+        ".decl m(x: number, y: number) m(x, 40 / (y - 18)) :- a(x, y). out(x, z) :- m(x, y), b(x,"
+            + " z), y < z.",
+        "out(x, c + s + l + g) :- a(x, _), c = count : { b(x, _) }, s = sum y : { a(x, y) },"
+            + " l = min y : { a(x, y) }, g = max y : { b(x, y) }."
+      })
+  void onRulesThatBoundsOrFusingSimplify(String rules) {
+    String text = ".decl a, b, out(x: number, y: number) .input a, b .output out\n" + rules;
+    for (int seed = 0; seed < 8; seed++) {
+      Random random = new Random(seed);
+      Supplier<List<List<Value>>> rows =
+          () ->
+              IntStream.range(0, 16)
+                  .mapToObj(x ->
+                      List.of(
+                          Value.of(x - random.nextInt(12) / 11), Value.of(x + random.nextInt(5))))
+                  .toList();
+      check(Example.of(text, Map.of("a", rows.get(), "b", rows.get()), ExampleSize.DEEP), seed);
+    }
+    assertTrue(continued.get() >= 4, () -> "only " + continued + " refreshes continued");
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Table;
@@ -106,10 +107,13 @@ public record PlanningContext(
         save);
   }
 
-  /** The same, without what belongs to the query's own stages. */
+  /** The same, without what belongs to the query's own stages, and without any index. */
   public PlanningContext beforeAnyStage() {
     Map<String, Table> cached = new TreeMap<>(sealed);
-    cached.values().removeIf(table -> !table.isCached());
+    cached
+        .values()
+        .removeIf(table ->
+            !table.isCached() || table.derivation().orElseThrow() instanceof Derivation.ByIndexing);
     return new PlanningContext(
         partitions,
         nodes,

@@ -14,6 +14,7 @@ import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
@@ -39,10 +40,9 @@ final class DeleteAndRederive {
   private static final String CANDIDATES = "candidates for";
 
   private static final String MET = "revisited rows of";
+  private static final String GAINED = "rows added to";
+  private static final String LOST = "rows taken from";
   private static final String FIRST = "first ";
-
-  /** A delta is small with this share of the rows that may be broadcast. */
-  private static final int SMALL_DELTA_RATIO = 8;
 
   /** A recursive clause is repeated for each subset of its recursive atoms. */
   private static final int MOST_RECURSIVE_ATOMS = 3;
@@ -109,41 +109,37 @@ final class DeleteAndRederive {
     if (relation.omitsSomeGroups()) {
       gains = rederiving(relation, relation.defineGroups("changed groups of", gains), rules);
     }
-    String offers = relation.defineLike("offers to", gains);
-    boolean isSmall =
-        worklist.largest(
-                stratum.inputs().stream().map(name -> workspace.delta(name).gained()).toList())
-            <= worklist.context().thresholds().broadcastRows() / SMALL_DELTA_RATIO;
+    String offers = relation.defineOffers(gains);
+    boolean isSmall = workspace.isSmall(workspace.mostGained(stratum.inputs()));
     // Joining a small delta twice is quicker than waiting for the offers.
     List<Clause> touching =
         (isSmall ? gains : List.of(relation.rowsOf(offers)))
             .stream().map(relation::formerRowFor).toList();
-    String suspects =
-        relation.define(
-            SUSPECTS,
-            rules.losses(stratum.clauses()).stream()
-                .map(each ->
-                    relation.keepsBest()
-                        ? each.and(
-                            new Goal.Match(Atom.of(relation.before(), each.head().variables())))
-                        : relation.formerRowFor(each))
-                .toList());
-    if (!worklist.needAll(List.of(offers, suspects)) && !isSmall) {
+    List<Clause> doubting =
+        rules.losses(stratum.clauses()).stream()
+            .map(each ->
+                relation.keepsBest()
+                    ? each.and(new Goal.Match(Atom.of(relation.before(), each.head().variables())))
+                    : relation.formerRowFor(each))
+            .toList();
+    String suspects = relation.defineIndexed(SUSPECTS, doubting);
+    boolean isKnown = worklist.need(offers).isPresent();
+    isKnown &= workspace.needSuspects(relation.name(), suspects);
+    if (!isKnown && !isSmall) {
       return;
     }
-    String touched = relation.define("touched rows of", touching);
-    if (!worklist.needAll(List.of(offers, suspects, touched))) {
-      return;
-    }
+    String touched = relation.defineIndexed("touched rows of", touching);
+    isKnown &= worklist.need(touched).isPresent();
     if (!relation.isReduced() && !relation.keepsBest()) {
-      String rederived =
-          relation.define("rederived rows of", rederiving(relation, suspects, rules));
-      if (worklist.need(rederived).isPresent()) {
+      Optional<String> rederived = rederive(relation, doubting, rules, isSmall);
+      if (isKnown && rederived.isPresent()) {
         conclude(
             relation,
-            List.of(relation.rowsOf(offers, touched)),
-            List.of(relation.rowsOf(suspects, rederived)));
+            without(relation, GAINED, offers, touched),
+            without(relation, LOST, suspects, rederived.get()));
       }
+      return;
+    } else if (!isKnown) {
       return;
     }
     String met = relation.define(MET, List.of(relation.rowsOf(suspects), relation.rowsOf(touched)));
@@ -157,6 +153,32 @@ final class DeleteAndRederive {
     if (worklist.need(candidates).isPresent()) {
       conclude(relation, candidates, redone, met);
     }
+  }
+
+  /** The suspect rows of a set that still hold, once they are finished. */
+  private Optional<String> rederive(
+      KeptRelation relation, List<Clause> doubting, DeltaRules rules, boolean isSmall) {
+    String suspects = relation.name(SUSPECTS);
+    if (worklist.known(suspects).isEmpty()) {
+      suspects = relation.name("unfolded " + SUSPECTS);
+      boolean losesFew =
+          stratum.inputs().stream()
+              .allMatch(name -> workspace.isSmall(workspace.rows(workspace.delta(name).lost())));
+      if (!isSmall || !losesFew || !workspace.fuse(suspects, relation.types(), doubting, 0)) {
+
+        return Optional.empty();
+      }
+    }
+    String rederived =
+        relation.defineIndexed("rederived rows of", rederiving(relation, suspects, rules));
+    return worklist.need(rederived).map(RelationStats::name);
+  }
+
+  /** Names the rows of one finished relation that are not in another. */
+  private String without(KeptRelation relation, String role, String rows, String others) {
+    return workspace.isEmpty(others)
+        ? rows
+        : relation.define(role, List.of(relation.rowsOf(rows, others)));
   }
 
   /** Clauses for all that the groups of these rows have now. */
@@ -194,7 +216,9 @@ final class DeleteAndRederive {
               Lists.plus(steps, relation.rowsOf(relation.name(FIRST + SUSPECTS)))));
     }
     workspace.define(closure);
-    return needAll(SUSPECTS);
+    return relations.stream()
+        .map(each -> workspace.needSuspects(each.name(), each.name(SUSPECTS)))
+        .reduce(true, Boolean::logicalAnd);
   }
 
   private boolean findCandidates() {
@@ -297,12 +321,10 @@ final class DeleteAndRederive {
               differs.and(new Goal.Match(relation.groupIn(suspects, differs))));
       losses = Lists.plus(losses, better.with(former, better.body()));
     }
-    conclude(relation, gains, losses);
+    conclude(relation, relation.define(GAINED, gains), relation.defineIndexed(LOST, losses));
   }
 
-  private void conclude(KeptRelation relation, List<Clause> gains, List<Clause> losses) {
-    String gained = relation.define("rows added to", gains);
-    String lost = relation.define("rows taken from", losses);
+  private void conclude(KeptRelation relation, String gained, String lost) {
     if (worklist.needAll(List.of(gained, lost))) {
       workspace.put(relation.name(), relation.conclude(gained, lost));
     }

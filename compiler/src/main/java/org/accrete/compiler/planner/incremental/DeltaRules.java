@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.core.plan.Expression.Register;
 
 /**
  * Rewrites clauses to find the derivations that are new, or that no longer hold. Each rewritten
@@ -33,11 +35,25 @@ record DeltaRules(Workspace workspace, Map<String, String> recursive) {
       for (int at : changedGoals(clause, Goal.Absent.class)) {
         rules.add(clause.with(clause.head(), Lists.plus(body, on(body.get(at), Delta::lost))));
       }
+      for (Goal.Subquery subquery : Lists.ofKind(Goal.Subquery.class, clause.body())) {
+        changedGroups(subquery, subquery.group())
+            .forEach(group -> rules.add(clause.with(clause.head(), Lists.plus(body, group))));
+      }
     }
     return rules;
   }
 
-  /** They may also find derivations that never held. */
+  /** Goals that between them find every group for which the subquery may have another result. */
+  private Stream<Goal> changedGroups(Goal goal, List<Register> group) {
+    if (goal instanceof Goal.Subquery subquery) {
+      return subquery.body().stream().flatMap(each -> changedGroups(each, group));
+    }
+    return goal.tableAtom().stream()
+        .map(atom -> new Goal.Match(atom.only(group::contains)))
+        .flatMap(keys -> Stream.of(on(keys, Delta::gained), on(keys, Delta::lost)));
+  }
+
+  /** They may also find derivations that never held. The clauses must have no subquery. */
   List<Clause> losses(List<Clause> clauses) {
     List<Clause> rules = new ArrayList<>();
     for (Clause clause : clauses) {

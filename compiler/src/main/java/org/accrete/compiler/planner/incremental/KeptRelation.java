@@ -8,6 +8,7 @@ import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
@@ -124,6 +125,21 @@ record KeptRelation(
     return workspace.defineSet(name(role), types(), clauses);
   }
 
+  /** The same, for a set that other rows are tested against. */
+  String defineIndexed(String role, List<Clause> clauses) {
+    return workspace.defineIndexed(name(role), types(), clauses);
+  }
+
+  /** A set lies as its segments do, if a definition can say how, and so is stored with no copy. */
+  String defineOffers(List<Clause> clauses) {
+    Definition offers = like("offers to", clauses);
+    List<Integer> key =
+        workspace.worklist().known(segments).flatMap(RelationStats::storedKey).orElse(List.of());
+    boolean liesAlike = offers.isPlainSet() && key.equals(Lists.upTo(key.size()));
+    workspace.define(List.of(Workspace.keyed(offers, liesAlike ? key.size() : 0)));
+    return offers.name();
+  }
+
   /** A relation that merges or reduces its rows as this one does. */
   Definition like(String role, List<Clause> clauses) {
     Definition same = definition.renamedTo(name(role), clauses);
@@ -145,6 +161,9 @@ record KeptRelation(
         workspace.defineVirtual(
             name("surviving rows of"), types(), List.of(rowsOf(segments, tombstones, lost)));
     workspace.defineVirtual(name(), types(), List.of(rowsOf(surviving), rowsOf(gained)));
+    if (workspace.isSmall(workspace.rows(segments) + workspace.rows(gained))) {
+      workspace.markSmall(name());
+    }
     return new Delta(gained, lost, before, surviving);
   }
 }

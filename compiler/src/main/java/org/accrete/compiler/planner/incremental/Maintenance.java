@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.incremental;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,6 +46,9 @@ public final class Maintenance {
   /** With more than one new row in so many, a fresh run costs less. */
   private static final int ROWS_PER_NEW_ROW = 4;
 
+  /** Every worker takes heap for each clause of a stage. So many more than a fresh run are safe. */
+  private static final int MOST_EXTRA_CLAUSES = 256;
+
   /** How a stratum's delta is found. */
   private enum Way {
     /** It is derived from the former inputs and from the present ones, which are all tiny. */
@@ -73,6 +77,7 @@ public final class Maintenance {
       String identity) {}
 
   private final LogicalProgram program;
+  private final ProgramStatistics statistics;
   private final List<RelationStats> inputs;
   private final Earlier earlier;
   private final Worklist worklist;
@@ -81,6 +86,9 @@ public final class Maintenance {
   private final Set<String> tiny;
   private final Map<String, String> formerTiny = new HashMap<>();
   private final Map<String, KeptRelation> kept = new HashMap<>();
+
+  /** The fused deltas that are derived as well, since their readers need not meet every error. */
+  private final List<String> fallible = new ArrayList<>();
 
   /**
    * The worklist must know how to derive each of the program's relations whole. The registrar tells
@@ -93,6 +101,7 @@ public final class Maintenance {
       Worklist worklist,
       Consumer<LogicalProgram.Stratum> registrar) {
     this.program = program;
+    this.statistics = statistics;
     this.earlier = earlier;
     this.worklist = worklist;
     inputs = inputsOf(program, statistics);
@@ -157,6 +166,25 @@ public final class Maintenance {
         .findFirst();
   }
 
+  /** After {@link #advance}: why it now seems better to run the program afresh, if it does. */
+  public Optional<String> setback() {
+    int written = program.needed().stream().mapToInt(each -> each.clauses().size()).sum();
+    return workspace.unfinishedClauses() > MOST_EXTRA_CLAUSES + 2 * written
+        ? Optional.of("finding its changes would take too many rules")
+        : new WholesaleChange(program, statistics, earlier.rows(), workspace).reason();
+  }
+
+  /** For each stratum that is derived whole though it is not tiny, a sentence that says why. */
+  public List<String> wholeStrata() {
+    return program.strata().stream()
+        .filter(stratum -> wayOf(stratum) == Way.WHOLE)
+        .filter(stratum -> stratum.inputs().stream().anyMatch(workspace::hasChanged))
+        .map(stratum ->
+            "%s was computed whole, since %s"
+                .formatted(title(stratum), DeleteAndRederive.obstacle(stratum).orElseThrow()))
+        .toList();
+  }
+
   /** A line for each stratum. */
   public String explain() {
     StringBuilder text = new StringBuilder();
@@ -205,7 +233,7 @@ public final class Maintenance {
         advance(stratum);
       }
     }
-    return isFinished && haveDeltas(wanted);
+    return worklist.needAll(fallible) && isFinished && haveDeltas(wanted);
   }
 
   /** Of a relation whose former rows were given. It is exact. */
@@ -229,7 +257,7 @@ public final class Maintenance {
     List<Definition> results = stratum.results().stream().map(stratum::definition).toList();
     Way way = wayOf(stratum);
     if (way == Way.VIRTUAL) {
-      advanceVirtual(first);
+      advanceVirtual(stratum);
     } else if (way == Way.CHECKED) {
       workspace.define(
           List.of(first.with(new DeltaRules(workspace, Map.of()).gains(first.clauses()))));
@@ -245,7 +273,8 @@ public final class Maintenance {
     }
   }
 
-  private void advanceVirtual(Definition relation) {
+  private void advanceVirtual(LogicalProgram.Stratum stratum) {
+    Definition relation = stratum.definitions().getFirst();
     String name = relation.name();
     List<Type> types = relation.types();
     DeltaRules rules = new DeltaRules(workspace, Map.of());
@@ -255,13 +284,21 @@ public final class Maintenance {
             workspace.name("former", name),
             types,
             relation.clauses().stream().map(rules::before).toList());
-    String gained =
-        workspace.defineSet(
-            workspace.name("rows added to", name), types, rules.gains(relation.clauses()));
+    String gained = workspace.name("rows added to", name);
+    List<Clause> gains = rules.gains(relation.clauses());
     String suspects =
         workspace.defineSet(
             workspace.name("suspect rows of", name), types, rules.losses(relation.clauses()));
-    if (worklist.needAll(List.of(gained, suspects))) {
+    worklist.need(suspects);
+    long rows = workspace.mostGained(stratum.inputs());
+    if (workspace.isEmpty(suspects)
+        && isWorthFusing(relation, rows)
+        && workspace.fuse(gained, types, gains, rows)) {
+      workspace.put(name, new Delta(gained, suspects, before, name));
+      if (statistics.mayFail(relation)) {
+        fallible.add(workspace.defineSet(workspace.name("errors in", name), types, gains));
+      }
+    } else if (worklist.needAll(List.of(workspace.defineSet(gained, types, gains), suspects))) {
       String lost =
           workspace.defineSet(
               workspace.name("rows taken from", name),
@@ -269,6 +306,26 @@ public final class Maintenance {
               List.of(Clause.difference(name, suspects, List.of(name), types)));
       finish(name, new Delta(gained, lost, before, name));
     }
+  }
+
+  /**
+   * A delta that turns out empty spares its readers their rules. That matters most for a condition,
+   * which is usually a negation, or else is read apart from the other atoms of a rule.
+   */
+  private boolean isWorthFusing(Definition set, long gainedRows) {
+    return set.clauses().stream()
+            .allMatch(clause ->
+                clause.isFilter()
+                    || (workspace.isSmall(gainedRows)
+                        && Lists.ofKind(Goal.Absent.class, clause.body()).isEmpty()))
+        && program.needed().stream()
+            .flatMap(reader -> reader.clauses().stream())
+            .filter(clause -> clause.relationsRead().contains(set.name()))
+            .allMatch(clause ->
+                Goal.connectedParts(clause.body()).stream()
+                        .filter(part -> part.stream().anyMatch(goal -> goal.relation().isPresent()))
+                        .count()
+                    == 1);
   }
 
   /** Says whether its present rows are finished. */
@@ -322,8 +379,10 @@ public final class Maintenance {
   private Way wayOf(LogicalProgram.Stratum stratum) {
     if (tiny.containsAll(stratum.names())) {
       return Way.TWICE;
+    } else if (earlier.checks().containsAll(stratum.names())) {
+      return Way.CHECKED;
     } else if (canBeVirtual(stratum) && !hasFormerRows(stratum)) {
-      return earlier.checks().containsAll(stratum.names()) ? Way.CHECKED : Way.VIRTUAL;
+      return Way.VIRTUAL;
     }
     return DeleteAndRederive.obstacle(stratum).isEmpty() ? Way.CONTINUED : Way.WHOLE;
   }

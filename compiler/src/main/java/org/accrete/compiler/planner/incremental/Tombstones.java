@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -77,7 +76,7 @@ public final class Tombstones {
       return program;
     }
     List<Definition> changed = new ArrayList<>(definitions);
-    Unfolding unfolding = new Unfolding(_ -> Optional.empty(), changed::add);
+    Unfolding unfolding = new Unfolding(changed::add);
     definitions.forEach(input -> unfolding.add(input.name(), input.clauses()));
     for (LogicalProgram.Stratum stratum : program.allStrata()) {
       for (Definition relation : stratum.definitions()) {

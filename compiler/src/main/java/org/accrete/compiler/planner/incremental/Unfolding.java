@@ -2,10 +2,13 @@ package org.accrete.compiler.planner.incremental;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -18,10 +21,8 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.core.columns.Type;
-import org.accrete.core.plan.Expression.Register;
+import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Store.Merge;
-import org.accrete.core.table.Statistics;
 
 /**
  * Lets clauses read <i>virtual</i> relations, which have clauses but no table, in time that follows
@@ -35,14 +36,32 @@ final class Unfolding {
 
   private static final int MOST_GOALS = 24;
 
+  /** Each doubles a clause, so with more than this they are derived whole instead. */
+  private static final int MOST_SMALL_UNIONS = 2;
+
   private final Map<String, List<Clause>> virtual = new HashMap<>();
+  private final Set<String> small = new HashSet<>();
   private final Function<String, Optional<RelationStats>> finished;
+  private final Optional<Worklist> worklist;
   private final Consumer<Definition> helpers;
 
-  /** {@code helpers} is given each relation that is made up. */
-  Unfolding(Function<String, Optional<RelationStats>> finished, Consumer<Definition> helpers) {
-    this.finished = finished;
+  /** For relations of which nothing is known. {@code helpers} is given each that is made up. */
+  Unfolding(Consumer<Definition> helpers) {
     this.helpers = helpers;
+    finished = _ -> Optional.empty();
+    worklist = Optional.empty();
+  }
+
+  /** For those of a worklist, which is told of each relation that is made up. */
+  Unfolding(Worklist worklist) {
+    helpers = worklist::define;
+    finished = worklist::known;
+    this.worklist = Optional.of(worklist);
+  }
+
+  /** Says that a virtual relation costs little to derive whole. */
+  void markSmall(String relation) {
+    small.add(relation);
   }
 
   /** The clauses must not depend on the relation itself. */
@@ -54,15 +73,31 @@ final class Unfolding {
   List<Clause> of(List<Clause> clauses, Collection<String> growing) {
     return clauses.stream()
         .flatMap(this::withoutEmpty)
-        .flatMap(clause -> unfoldAtoms(clause, MOST_CLAUSES))
-        .filter(this::mayHaveRows)
+        .flatMap(clause -> unfold(clause, growing))
+        .toList();
+  }
+
+  private Stream<Clause> unfold(Clause written, Collection<String> growing) {
+    List<String> unions =
+        written.body().stream()
+            .flatMap(Goal::relationsRead)
+            .filter(
+                name -> small.contains(name) && virtual.getOrDefault(name, List.of()).size() > 1)
+            .toList();
+    List<String> whole = unions.size() > MOST_SMALL_UNIONS ? unions : List.of();
+    return unfoldAtoms(written, MOST_CLAUSES, whole)
+        .filter(clause -> new SegmentPruning(clause, written, finished).mayHaveRows())
         .map(clause ->
             clause.with(
                 clause.head(),
                 clause.body().stream()
-                    .flatMap(goal -> unfoldNegation(goal, clause, growing))
+                    .flatMap(goal ->
+                        goal.relationsRead().anyMatch(whole::contains)
+                            ? Stream.of(goal)
+                            : unfoldTest(goal, clause, growing))
                     .toList()))
-        .toList();
+        .map(clause ->
+            worklist.map(new SegmentPruning(clause, written, finished)::pruned).orElse(clause));
   }
 
   private Stream<Clause> withoutEmpty(Clause clause) {
@@ -80,33 +115,35 @@ final class Unfolding {
                 clause.head(), clause.body().stream().filter(readsNothing.negate()).toList()));
   }
 
-  /** Where ids rise with time, the bounds of new rows and old ones show that they cannot join. */
-  private boolean mayHaveRows(Clause clause) {
-    Map<Register, List<Statistics.ColumnBounds>> byVariable = new HashMap<>();
+  private Stream<Clause> unfoldAtoms(Clause clause, int most, List<String> whole) {
     for (Atom atom : clause.atoms()) {
-      for (int column : atom.only(variable -> variable.type() == Type.NUMBER).columns()) {
-        finished
-            .apply(atom.relation())
-            .flatMap(rows -> rows.bounds(column))
-            .ifPresent(byVariable.computeIfAbsent(atom.at(column), _ -> new ArrayList<>())::add);
-      }
-    }
-    return byVariable.values().stream()
-        .allMatch(all -> all.stream().allMatch(one -> all.stream().allMatch(one::overlap)));
-  }
-
-  private Stream<Clause> unfoldAtoms(Clause clause, int most) {
-    for (Atom atom : clause.atoms()) {
-      List<Clause> bodies = virtual.get(atom.relation());
+      List<Clause> bodies = whole.contains(atom.relation()) ? null : virtual.get(atom.relation());
       if (bodies != null && bodies.size() <= most && clause.body().size() <= MOST_GOALS) {
         List<Goal> rest = Lists.minus(clause.body(), new Goal.Match(atom));
         return bodies.stream()
             .map(each -> Lists.concat(rest, each.inPlaceOf(atom, clause.variables())))
             .flatMap(body ->
-                unfoldAtoms(clause.with(clause.head(), body).unified(), most / bodies.size()));
+                unfoldAtoms(
+                    clause.with(clause.head(), body).unified(), most / bodies.size(), whole));
       }
     }
     return Stream.of(clause);
+  }
+
+  private Stream<Goal> unfoldTest(Goal goal, Clause clause, Collection<String> growing) {
+    if (!(goal instanceof Goal.Subquery subquery)) {
+      return unfoldNegation(goal, clause, growing);
+    }
+    List<Goal> body = new ArrayList<>();
+    for (Goal each : subquery.body()) {
+      body.add(
+          each instanceof Goal.Match(Atom atom)
+                  && virtual.containsKey(atom.relation())
+                  && !Collections.disjoint(atom.variables(), subquery.group())
+              ? new Goal.Match(defineAsked(atom, clause, growing))
+              : each);
+    }
+    return Stream.of(subquery.with(body));
   }
 
   private Stream<Goal> unfoldNegation(Goal goal, Clause clause, Collection<String> growing) {
@@ -121,6 +158,11 @@ final class Unfolding {
       return bodies.stream()
           .flatMap(each -> unfoldNegation(new Goal.Absent(beneath(atom, each)), clause, growing));
     }
+    return Stream.of(new Goal.Absent(defineAsked(atom, clause, growing)));
+  }
+
+  /** Defines the helper that has those of the atom's rows which the clause could ask about. */
+  private Atom defineAsked(Atom atom, Clause clause, Collection<String> growing) {
     List<Goal> asking =
         clause.body().stream()
             .filter(each -> !(each instanceof Goal.Absent || each instanceof Goal.Subquery))
@@ -141,7 +183,7 @@ final class Unfolding {
             Merge.SET,
             new Definition.Free(),
             of(List.of(found.with(head, body)), List.of())));
-    return Stream.of(new Goal.Absent(head));
+    return head;
   }
 
   /** The atom, as one of the relation whose columns the clause selects. */

@@ -15,23 +15,34 @@ import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /** The relations that one {@link Maintenance} makes up, and the deltas that it has finished. */
 final class Workspace {
+  /** A delta of more clauses is worth a stage, or each of its readers would repeat them all. */
+  private static final int MOST_FUSED_CLAUSES = 3;
+
   private final Worklist worklist;
   private final Consumer<LogicalProgram.Stratum> registrar;
   private final String suffix;
   private final Unfolding unfolding;
   private final Map<String, Delta> deltas = new HashMap<>();
+  private final Map<String, Long> suspects = new HashMap<>();
+
+  /** By delta that is not waited for, about how many rows it has. */
+  private final Map<String, Long> fused = new HashMap<>();
+
+  private int unfinishedClauses;
 
   /** Workspaces with the same {@code scope} must derive the same, since they share their tables. */
   Workspace(Worklist worklist, Consumer<LogicalProgram.Stratum> registrar, String scope) {
     this.registrar = registrar;
     this.worklist = worklist;
     suffix = StageBuilder.version(scope);
-    unfolding = new Unfolding(worklist::known, worklist::define);
+    unfolding = new Unfolding(worklist);
   }
 
   Worklist worklist() {
@@ -48,6 +59,61 @@ final class Workspace {
   /** Whether the relation is finished, and has no rows. */
   boolean isEmpty(String relation) {
     return worklist.known(relation).filter(stats -> stats.rows() == 0).isPresent();
+  }
+
+  /** Of a relation that is finished, or else {@linkplain #fuse fused}. */
+  long rows(String relation) {
+    return worklist
+        .known(relation)
+        .map(RelationStats::rows)
+        .orElseGet(() -> fused.getOrDefault(relation, 0L));
+  }
+
+  /** About how many rows the one of these relations has gained that has gained most. */
+  long mostGained(List<String> relations) {
+    return relations.stream().mapToLong(name -> rows(delta(name).gained())).max().orElse(0);
+  }
+
+  /** Whether joining so many rows again is quicker than waiting for a stage. */
+  boolean isSmall(long rows) {
+    return rows <= worklist.context().thresholds().broadcastRows();
+  }
+
+  /** Needs the relation's suspect rows, and says whether they are finished. */
+  boolean needSuspects(String relation, String rows) {
+    worklist.need(rows).ifPresent(found -> suspects.put(relation, found.rows()));
+    return suspects.containsKey(relation);
+  }
+
+  /** How many of its former rows are known to be suspect. */
+  long suspects(String relation) {
+    return suspects.getOrDefault(relation, 0L);
+  }
+
+  /** Those of all the relations that have been defined, and have no table yet. */
+  int unfinishedClauses() {
+    return unfinishedClauses;
+  }
+
+  /**
+   * Has the readers of a set of about so many rows unfold it, and so run in the stage that would
+   * have derived it. Says whether it has so few clauses that they do.
+   */
+  boolean fuse(String name, List<Type> types, List<Clause> clauses, long rows) {
+    List<Clause> unfolded = unfolding.of(clauses, List.of());
+    if (unfolded.isEmpty()
+        || unfolded.size() > MOST_FUSED_CLAUSES
+        || unfolded.stream().allMatch(clause -> clause.projected().isPresent())) {
+      return false;
+    }
+    defineVirtual(name, types, unfolded);
+    fused.put(name, rows);
+
+    return true;
+  }
+
+  void markSmall(String relation) {
+    unfolding.markSmall(relation);
   }
 
   Optional<Delta> find(String relation) {
@@ -113,9 +179,30 @@ final class Workspace {
     return name;
   }
 
+  /** A set whose table is an index of all its columns, so that a negation need wait for none. */
+  String defineIndexed(String name, List<Type> types, List<Clause> clauses) {
+    define(List.of(keyed(set(name, types, clauses), types.size())));
+    return name;
+  }
+
+  /** The set, as a table that is hashed and keyed by so many of its leading columns. */
+  static Definition keyed(Definition set, int columns) {
+    return columns == 0
+        ? set
+        : set.as(
+            new Definition.Keyed(
+                new Seal.Temporary(),
+                columns,
+                new Route.Hashed(Lists.upTo(columns)),
+                Optional.empty()));
+  }
+
   /** Defines a stratum, whose clauses may read virtual relations and may have any head's name. */
   void define(List<Definition> stratum) {
     List<String> names = stratum.stream().map(Definition::name).toList();
+    if (worklist.context().sealed().keySet().containsAll(names)) {
+      return;
+    }
     List<Definition> unfolded =
         stratum.stream()
             .map(each ->
@@ -126,6 +213,7 @@ final class Workspace {
         .allMatch(clause -> !clause.matches(names).isEmpty())) {
       stratum.forEach(each -> give(each.name(), each.sealedTypes(), List.of()));
     } else {
+      unfinishedClauses += unfolded.stream().mapToInt(each -> each.clauses().size()).sum();
       registrar.accept(new LogicalProgram.Stratum(unfolded));
     }
   }
