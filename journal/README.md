@@ -103,6 +103,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [versions](decisions/versions.md) | Why a change that destroys something names a version, and what that replaced |
 | [recipes](decisions/recipes.md) | How saved relations are found to be stale |
 | [refresh](decisions/refresh.md) | Deleting and rederiving; tombstones; what is kept; why stages, not rows, set its cost |
+| [refresh follows the snapshot](decisions/refresh-follows-the-snapshot.md) | Incremental checks, skipping segments, fewer stages, and when a refresh gives up |
 | [client](decisions/client.md) | Riding out a silent node, and starting quickly |
 | [release](decisions/release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [runs on eight machines](runs/eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |
