@@ -16,7 +16,7 @@ Each stage's time beyond its processor time came to about 17 ns for each byte se
 | the same, but the backup makes its own copy | 20 | Built as `BroadcastCells`. |
 | report only the least ids, or begin cells in order of id | | Not built: both fail when ids are consecutive within a tree. |
 
-A cell has about 32 vertices. With more machines than that, each machine needs a label for nearly every vertex, so grouping is the least that can be done. It also serves when the cells do not fit in a node's memory, and for symbols.
+[Larger cells](large-cells.md) later made the broadcast pay on 200 machines. Here a cell has about 32 vertices. With more machines than that, each machine needs a label for nearly every vertex, so grouping is the least that can be done. It also serves when the cells do not fit in a node's memory, and for symbols.
 
 - **Cells are sealed without their keys,** which the index has. On 30 million edges and 4 nodes the flood then sent 341 MB instead of 538, and wrote 212 instead of 620.
 - **Cells are counted, in a new range after each rewind.** Numbered by their place in the index, they needed a bitmap with ranks, and two cache misses for each lookup. A firing that is given up must keep its numbers; the first version did not, and could have joined two components.
