@@ -13,7 +13,9 @@ public record EvaluationError(int rule, Kind kind) {
     BAD_ARGUMENT,
     SYMBOL_TOO_LONG,
     STEP_TOO_SMALL,
-    MATCH_TOO_COSTLY;
+    MATCH_TOO_COSTLY,
+    /** A group of a {@link Countdown} never got all its rows. */
+    CYCLE;
 
     /** How the kind is written in a column, where 0 means no error. */
     public byte code() {

@@ -16,6 +16,7 @@ import org.accrete.core.columns.Type;
  * @param lookups the column lists by which {@link Step.ProbeStore} may search it; never a merged
  *     column
  * @param seal what becomes of it when the stage ends; if absent it is dropped
+ * @param countdown present if that is its merge
  */
 public record Store(
     String name,
@@ -23,7 +24,19 @@ public record Store(
     Merge merge,
     Route route,
     List<List<Integer>> lookups,
-    Optional<Seal> seal) {
+    Optional<Seal> seal,
+    Optional<Countdown> countdown) {
+
+  /** For any merge but a countdown. */
+  public Store(
+      String name,
+      List<Type> types,
+      Merge merge,
+      Route route,
+      List<List<Integer>> lookups,
+      Optional<Seal> seal) {
+    this(name, types, merge, route, lookups, seal, Optional.empty());
+  }
 
   /** What happens when a row arrives. */
   public enum Merge {
@@ -53,11 +66,13 @@ public record Store(
      */
     FIRST,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
-    COLLECT;
+    COLLECT,
+    /** It counts towards its group, whose result fires once. See {@link Countdown}. */
+    COUNTDOWN;
 
     /** How the facts that such a store holds merge with older ones. */
     public Merge ofFacts() {
-      return this == COUNT || this == TOTAL ? MAX : this;
+      return this == COUNT || this == TOTAL ? MAX : this == COUNTDOWN ? SET : this;
     }
   }
 
@@ -85,7 +100,9 @@ public record Store(
 
   /** The types of the rows that firing, probing and sealing read. */
   public List<Type> readTypes() {
-    if (merge == Merge.TOTAL) {
+    if (countdown.isPresent()) {
+      return countdown.get().resultTypes(types);
+    } else if (merge == Merge.TOTAL) {
       return types.subList(0, types.size() - 1);
     } else if (merge != Merge.COUNT) {
       return types;

@@ -289,8 +289,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return firingMarks;
   }
 
+  /** Those that count if the stage is at its fixpoint. */
   public Set<EvaluationError> errors() {
-    return errors;
+    Set<EvaluationError> all = new LinkedHashSet<>(errors);
+    stores.forEach(store -> store.unfinished().ifPresent(all::add));
+    return all;
   }
 
   @Override

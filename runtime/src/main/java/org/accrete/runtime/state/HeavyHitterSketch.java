@@ -52,7 +52,7 @@ public final class HeavyHitterSketch {
           case COUNT -> width;
           case SET -> fires ? width : 0;
           case MIN, MAX, TOTAL -> fires ? width - 1 : 0;
-          case COLLECT, LINK, FIRST -> 0;
+          case COLLECT, LINK, FIRST, COUNTDOWN -> 0;
         };
     return route
         .filter(each -> each.key().size() < spreadable)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Store;
 
 /**
@@ -24,6 +25,7 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
       case SET, COLLECT -> new RowStore(types, merge, scratch);
       case LINK -> new UnionFindStore(types, scratch);
       case FIRST -> throw new IllegalArgumentException("such a store needs another for its pairs");
+      case COUNTDOWN -> throw new IllegalArgumentException("such a store needs its plan");
       case MIN, MAX -> new BestValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
       case TOTAL -> new SlicedCountStore(types, fires, scratch);
@@ -35,7 +37,9 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
    */
   static StoreState of(
       Store store, boolean fires, Optional<IndexKeys> index, ScratchBuffers scratch) {
-    if (index.isPresent()) {
+    if (store.countdown().isPresent()) {
+      return new CountdownStore(store.types(), store.countdown().get(), scratch);
+    } else if (index.isPresent()) {
       return store.merge() == Store.Merge.SET
           ? new KeySetStore(store.types(), index.get(), scratch)
           : new BestValueStore(store.types(), store.merge(), fires, index, scratch);
@@ -63,6 +67,11 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
 
   /** Its facts are final, and another thread is about to read them. */
   default void freeze() {}
+
+  /** What is wrong if no more rows come. */
+  default Optional<EvaluationError> unfinished() {
+    return Optional.empty();
+  }
 
   PendingFacts pending();
 

@@ -7,7 +7,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 
 /** A store that only appends rows, so those that its checkpoint has not seen are a suffix. */
-abstract sealed class SuffixStore implements StoreState permits RowStore {
+abstract sealed class SuffixStore implements StoreState permits RowStore, CountdownStore {
   private final List<Type> types;
   private final ScratchBuffers scratch;
   private int start;
@@ -19,15 +19,20 @@ abstract sealed class SuffixStore implements StoreState permits RowStore {
     this.scratch = scratch;
   }
 
+  /** The rows whose merging, in this order, makes the store what it is. */
+  RowList log() {
+    return facts();
+  }
+
   @Override
   public void beginCheckpoint() {
-    checkpointEnd = facts().size();
+    checkpointEnd = log().size();
   }
 
   /** A section is a count and that many rows, at most a vector. */
   @Override
   public boolean save(ByteSink out) {
-    RowList rows = facts();
+    RowList rows = log();
     int count = Math.min(scratch.vectorRows, checkpointEnd - start);
     if (count <= 0) {
       return false;
@@ -53,6 +58,6 @@ abstract sealed class SuffixStore implements StoreState permits RowStore {
   }
 
   boolean isSaved() {
-    return start == facts().size();
+    return start == log().size();
   }
 }

@@ -14,11 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.plan.Countdown;
 import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.Store.Merge;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,10 @@ import org.junit.jupiter.params.provider.EnumSource;
  */
 class StoreRecoveryTest {
   private static final int VECTOR = 4;
+
+  /** Its chain is too long to be searched. */
+  private static final int LARGE_GROUP = 10;
+
   private static final long[] VALUES = {Long.MIN_VALUE, -1, 0, 1, 2, 3, 4, Long.MAX_VALUE};
   private static final EliminationOrder ORDER =
       new EliminationOrder(Type.NUMBER, new SymbolDictionary());
@@ -80,14 +87,15 @@ class StoreRecoveryTest {
     History(Merge merge, Random random) {
       this.merge = merge;
       this.random = random;
-      width = merge == Merge.TOTAL ? 3 : 2;
+      width = merge == Merge.TOTAL || merge == Merge.COUNTDOWN ? 3 : 2;
       store = emptyStore();
     }
 
     void run() {
       for (int step = 0; step < 120; step++) {
         switch (random.nextInt(16)) {
-          case 0 -> send(randomRow());
+          case 0 ->
+              IntStream.range(0, merge == Merge.COUNTDOWN ? 6 : 1).forEach(_ -> send(randomRow()));
           case 1, 2, 3 -> deliver();
           case 4, 5 -> fire();
           case 6 -> crash();
@@ -107,8 +115,17 @@ class StoreRecoveryTest {
       return switch (merge) {
         case TOTAL -> List.of(key, random.nextLong(2), random.nextLong(1, 9));
         case LINK -> List.of(key ^ value ^ later, later);
+        case COUNTDOWN ->
+            countdownRow(random.nextInt(4) == 0 ? 1 + random.nextInt(2) : LARGE_GROUP);
         default -> List.of(key, value);
       };
+    }
+
+    /** A group expects as many rows as its number says, and every third is a miss. */
+    private List<Long> countdownRow(long group) {
+      long value = random.nextLong(group + 1);
+      return List.of(
+          group, value, value == 0 ? group : value % 3 == 0 ? Countdown.MISS : Countdown.MATCH);
     }
 
     /** A link comes with a row for its parent, as it does from a spanning forest. */
@@ -133,7 +150,7 @@ class StoreRecoveryTest {
 
     private void fire() {
       if (store.pending().count() > 0) {
-        long[][] columns = new long[2][VECTOR];
+        long[][] columns = new long[store.facts().width()][VECTOR];
         List<List<Long>> rows =
             rows(columns, store.pending().take(random.nextInt(1, VECTOR + 1), columns));
         store.pending().fired(generation);
@@ -199,6 +216,10 @@ class StoreRecoveryTest {
       ScratchBuffers scratch =
           new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR);
       List<Type> types = Collections.nCopies(width, Type.NUMBER);
+      if (merge == Merge.COUNTDOWN) {
+        return new CountdownStore(
+            types, new Countdown(1, 1, Countdown.Function.SUM, false, 0, 1, 0), scratch);
+      }
       return merge == Merge.FIRST
           ? new FirstValueStore(
               types, Optional.empty(), (rows, count) -> pairs.addAll(rows(rows, count)), scratch)
@@ -210,6 +231,18 @@ class StoreRecoveryTest {
     Set<List<Long>> distinct = new HashSet<>(input);
     if (merge == Merge.SET || merge == Merge.COLLECT) {
       return distinct;
+    } else if (merge == Merge.COUNTDOWN) {
+      return distinct.stream().collect(Collectors.groupingBy(List::getFirst)).entrySet().stream()
+          .filter(group -> group.getValue().size() > group.getKey())
+          .map(group ->
+              List.of(
+                  group.getKey(),
+                  group.getValue().stream()
+                      .filter(row -> row.getLast() == Countdown.MATCH)
+                      .mapToLong(row -> row.get(1))
+                      .sum(),
+                  0L))
+          .collect(Collectors.toSet());
     }
     Map<Long, Long> values = new HashMap<>();
     Map<List<Long>, Long> slices = new HashMap<>();
