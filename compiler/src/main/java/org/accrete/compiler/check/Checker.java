@@ -97,14 +97,21 @@ public final class Checker {
 
     List<Relation> relations = declarations.relations();
     DependencyGraph dependencies = new DependencyGraph(relations, rules);
-    rules.forEach(rule -> errors.collect(() -> dependencies.checkStratified(rule, sourceMap)));
+    List<Stratum> strata = dependencies.strata();
+    for (Stratum stratum : strata) {
+      KeyOrder.of(stratum, declarations::relation)
+          .ifPresent(order ->
+              stratum
+                  .rules()
+                  .forEach(rule ->
+                      errors.collect(() -> dependencies.checkOrdered(rule, order, sourceMap))));
+    }
     errors.stopIfAny();
 
     for (Rule rule : rules) {
       errors.collect(() -> Monotonicity.check(rule, declarations, dependencies, sourceMap));
     }
     errors.stopIfAny();
-    List<Stratum> strata = dependencies.strata();
     strata.stream()
         .filter(Stratum::recursive)
         .flatMap(stratum -> stratum.relations().stream())

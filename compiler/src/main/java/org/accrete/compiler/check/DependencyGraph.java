@@ -9,7 +9,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Relation;
@@ -62,30 +61,36 @@ final class DependencyGraph {
     return List.copyOf(strata);
   }
 
-  /** Negations and aggregates may only read relations that are finished before the rule runs. */
-  void checkStratified(Rule rule, SourceMap sourceMap) {
-    for (Literal literal : rule.body()) {
-      Optional<String> read =
-          literal.relations().filter(each -> isRecursive(rule, each)).findFirst();
-      if (read.isEmpty() || literal instanceof Literal.Atom) {
-        continue;
-      }
-      String head = rule.head().relation();
-      boolean negation = literal instanceof Literal.Negation;
-      throw sourceMap
-          .of(literal)
-          .error(
-              "cannot stratify: `%s` is %s inside its own recursion (%s reads %s)"
-                  .formatted(
-                      read.get(),
-                      negation ? "negated" : "aggregated",
-                      head,
-                      path(read.get(), head)),
-              negation
-                  ? "negate only a relation that does not depend on `" + head + "`"
-                  : "mark the last column of a relation `min`, `max` or `count`, which may be"
-                      + " recursive, or aggregate in a later relation");
+  /** A rule may negate or aggregate its own recursion only at keys that can come before its own. */
+  void checkOrdered(Rule rule, KeyOrder order, SourceMap sourceMap) {
+    String read = order.circularRead(rule).orElse(null);
+    if (read == null) {
+      return;
     }
+    Literal literal =
+        rule.body().stream()
+            .filter(
+                each -> !(each instanceof Literal.Atom) && each.relations().anyMatch(read::equals))
+            .findFirst()
+            .orElseThrow();
+    String head = rule.head().relation();
+    boolean negation = literal instanceof Literal.Negation;
+    throw sourceMap
+        .of(literal)
+        .error(
+            "cannot stratify: `%s` is %s inside its own recursion (%s reads %s), and %s"
+                .formatted(
+                    read,
+                    negation ? "negated" : "aggregated",
+                    head,
+                    path(read, head),
+                    order.whyUnordered(read)),
+            "read it only at other keys, to which relations outside the recursion lead from the"
+                + " head's key; or "
+                + (negation
+                    ? "negate only a relation that does not depend on `" + head + "`"
+                    : "mark the last column of a relation `min`, `max` or `count`, or aggregate in"
+                        + " a later relation"));
   }
 
   /** A shortest chain of reads from one relation to another, in words. */

@@ -85,7 +85,10 @@ final class Warnings {
             .flatMap(Literal::relations)
             .filter(read -> !own.contains(read))
             .forEach(used::add);
-        if (rule.body().stream().flatMap(Literal::relations).noneMatch(own::contains)) {
+        if (rule.body().stream()
+            .filter(Literal.Atom.class::isInstance)
+            .flatMap(Literal::relations)
+            .noneMatch(own::contains)) {
           filled.add(rule.head().relation());
         }
       }

@@ -40,6 +40,7 @@ import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
@@ -130,6 +131,7 @@ public final class FusedPlanner {
             + supplied.values().stream().flatMap(List::stream).mapToLong(RowBlock::rows).sum();
     return budgetRows > 0
         && givenRows <= budgetRows / BUDGET_PER_WHOLE_RELATION
+        && program.strata().stream().noneMatch(Stratum::isOrdered)
         && !program.disabledPasses().contains(NAME)
         && program.disabledPasses().stream().allMatch(name -> Planner.passNames().contains(name))
         && program.relations().size()
@@ -165,6 +167,9 @@ public final class FusedPlanner {
    * @param budgetRows how many stored rows a small query may read
    */
   public static Result plan(QueryTemplate template, PlanningContext context, long budgetRows) {
+    if (template.program().strata().stream().anyMatch(Stratum::isOrdered)) {
+      return new NeedsStages("it aggregates or negates within a recursion");
+    }
     try {
       return new FusedPlanner(template, context, budgetRows).plan();
     } catch (RuleLowering.TooManyCases _) {

@@ -2,12 +2,14 @@ package org.accrete.compiler.planner;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.accrete.compiler.check.KeyOrder;
 import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -41,6 +43,7 @@ final class LogicalPlan {
   private final List<Relation> sorted;
   private final LogicalProgram named;
   private final Tombstones tombstones;
+  private final List<OrderedRecursion> ordered = new ArrayList<>();
 
   LogicalPlan(Program program, PlanningContext context) {
     this(program, context, List.of());
@@ -79,7 +82,8 @@ final class LogicalPlan {
             other.lowered.program(),
             inputs,
             other.statistics().copyFor(inputs, context),
-            other.rules());
+            other.rules(),
+            other.lowered.orders());
     optimized =
         new Optimizer.Result(other.optimized.program(), other.optimized.rulesToCheck(), List.of());
     named = other.named;
@@ -185,10 +189,16 @@ final class LogicalPlan {
 
   /** A worklist that knows how to derive every relation, and has been asked for none. */
   Worklist worklist() {
+
     Worklist worklist = new Worklist(context);
     inputs().values().forEach(worklist::give);
     LogicalProgram program = program();
     StratumRegistrar.enter(program, worklist);
+    for (KeyOrder order : lowered.orders()) {
+      OrderedRecursion recursion = new OrderedRecursion(order, statistics(), worklist);
+      recursion.enter(program);
+      ordered.add(recursion);
+    }
     ViewMaintenance.enter(
         named, statistics(), worklist, stratum -> StratumRegistrar.enter(stratum, worklist));
     for (Relation relation : sorted) {
@@ -203,6 +213,11 @@ final class LogicalPlan {
           .ifPresent(each -> worklist.define(each.as(new Definition.Free())));
     }
     return worklist;
+  }
+
+  /** The ordered recursions as one of its worklists plans them, each after those that it reads. */
+  List<OrderedRecursion> orderedIn(Worklist worklist) {
+    return ordered.stream().filter(each -> each.isIn(worklist)).toList();
   }
 
   private boolean mayFail(Rule rule) {

@@ -18,7 +18,6 @@ import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.passes.Pass;
 import org.accrete.compiler.planner.stage.StageBuilder;
-import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Rule;
@@ -34,6 +33,7 @@ import org.accrete.core.plan.Table;
  * <p>A relation that no answer depends on is never derived, so its rules cannot fail the query.
  */
 public final class Planner {
+
   private Planner() {}
 
   public static NextAction next(Program program, PlanningContext context) {
@@ -151,8 +151,9 @@ public final class Planner {
 
   /**
    * What to do about the rules that may have failed, unless all are cleared: those that a stage
-   * reported, and those whose errors no stage need meet. They are judged from the inputs up, since
-   * a rule that reads the rows of a failed one is not to blame.
+   * reported, and those whose errors no stage need meet. An ordered recursion is first checked for
+   * cycles. They are judged from the inputs up, since a rule that reads the rows of a failed one is
+   * not to blame.
    */
   private static Optional<NextAction> checkForErrors(
       Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
@@ -160,21 +161,45 @@ public final class Planner {
       return Optional.empty();
     }
     Set<Integer> reported =
-        worklist.context().errors().stream().map(EvaluationError::rule).collect(toSet());
+        worklist.context().errors().stream()
+            .filter(error -> error.kind() != EvaluationError.Kind.CYCLE)
+            .map(EvaluationError::rule)
+            .collect(toSet());
     Set<Integer> unwitnessed = plan.rulesToCheck();
     boolean cleared = true;
     List<Rule> beingChecked = new ArrayList<>();
+    List<OrderedRecursion> ordered = plan.orderedIn(worklist);
+    List<OrderedRecursion> unchecked = new ArrayList<>(ordered);
     for (Rule rule : plan.rules()) {
-      if (reported.contains(rule.number()) || (cleared && unwitnessed.contains(rule.number()))) {
+      List<CheckResult> verdicts = new ArrayList<>();
+      if (!unchecked.isEmpty() && unchecked.getFirst().has(rule)) {
+        OrderedRecursion recursion = unchecked.removeFirst();
+        if (recursion.needsCheck()) {
+          verdicts.add(recursion.verdict());
+        }
+      }
+      if (reported.contains(rule.number())
+          || (cleared
+              && verdicts.stream().allMatch(CheckResult.CLEARED::equals)
+              && unwitnessed.contains(rule.number()))) {
+        ordered.stream()
+            .filter(each -> each.has(rule))
+            .forEach(OrderedRecursion::needAllThatRulesRead);
         LogicalProgram check = ErrorCheck.of(rule, plan.statistics());
         StratumRegistrar.enter(check, worklist);
-        Optional<RelationStats> result = worklist.need(check.answers().getFirst());
-        Optional<String> verdict = result.flatMap(stats -> ErrorCheck.verdict(rule, stats));
-        if (cleared && verdict.isPresent() && worklist.needAll(plan.fallibleInputsOf(rule))) {
-          return Optional.of(new NextAction.Fail(verdict.get()));
+        verdicts.add(
+            worklist
+                .need(check.answers().getFirst())
+                .map(stats -> CheckResult.of(ErrorCheck.verdict(rule, stats)))
+                .orElse(CheckResult.PENDING));
+      }
+      for (CheckResult verdict : verdicts) {
+        Optional<String> reason = verdict.failure();
+        if (cleared && reason.isPresent() && worklist.needAll(plan.fallibleInputsOf(rule))) {
+          return Optional.of(new NextAction.Fail(reason.get()));
         }
-        cleared &= result.isPresent() && verdict.isEmpty();
-        if (result.isEmpty()) {
+        cleared &= verdict.equals(CheckResult.CLEARED);
+        if (!verdict.isFinished()) {
           beingChecked.add(rule);
         }
       }

@@ -23,7 +23,7 @@ final class StratumRegistrar {
     Definition first = stratum.definitions().getFirst();
     if (first.method() instanceof Definition.Components operator) {
       worklist.defineLater(first.name(), new ComponentsOperator(worklist, first, operator)::define);
-    } else if (stratum.isRecursive() && !stratum.isPlain()) {
+    } else if (stratum.isRecursive() && stratum.hasRounds()) {
       stratum
           .names()
           .forEach(name ->

@@ -3,6 +3,8 @@ package org.accrete.compiler.program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Term.Variable;
 
@@ -40,7 +42,7 @@ public sealed interface Literal {
    * body. Over no assignments, {@code COUNT} and {@code SUM} are 0, and the others do not hold.
    *
    * @param value absent for {@code COUNT}; may use outer variables too
-   * @param body reads only earlier strata, and may hold further aggregates
+   * @param body may hold further aggregates
    * @param outer bound outside first; the body need not bind them, and may only test them
    * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor those
    *     of a nested aggregate's repeated body
@@ -72,6 +74,24 @@ public sealed interface Literal {
       MEAN,
       STDDEV,
       QUANTILE
+    }
+
+    /** Over the rows of one atom, grouped by its variables other than the locals. */
+    public static Aggregate of(
+        Function function,
+        Variable result,
+        Optional<Term> value,
+        Atom rows,
+        List<Variable> locals) {
+      List<Variable> outer =
+          rows.variables().stream().filter(each -> !locals.contains(each)).toList();
+      return new Aggregate(
+          function, result, value, List.of(rows), outer, locals, 0, 0, Optional.empty());
+    }
+
+    public Aggregate with(List<Literal> newBody, int newRepeated) {
+      return new Aggregate(
+          function, result, value, newBody, outer, locals, newRepeated, fraction, guard);
     }
 
     /**
@@ -125,6 +145,35 @@ public sealed interface Literal {
   /** The variables of {@link #terms}, once each. */
   default List<Variable> variables() {
     return Term.variablesOf(terms());
+  }
+
+  /** Whether it can be evaluated once these are bound. An atom's arguments must compute nothing. */
+  default boolean isReady(Set<Variable> bound) {
+    return switch (this) {
+      case Atom _ -> true;
+      case Equality(Term left, Term right) ->
+          (bound.containsAll(right.variables())
+                  && (left instanceof Variable || bound.containsAll(left.variables())))
+              || (bound.containsAll(left.variables()) && right instanceof Variable);
+      case Range _, Aggregate _ ->
+          bound.containsAll(Term.variablesOf(terms().subList(1, terms().size())));
+      case Negation _, Test _ -> bound.containsAll(variables());
+    };
+  }
+
+  /** The same literal over other relations. */
+  default Literal onRelations(UnaryOperator<String> renaming) {
+    return switch (this) {
+      case Atom(String relation, List<Term> arguments) ->
+          new Atom(renaming.apply(relation), arguments);
+      case Negation(String relation, List<Integer> columns, List<Term> arguments) ->
+          new Negation(renaming.apply(relation), columns, arguments);
+      case Aggregate aggregate ->
+          aggregate.with(
+              aggregate.body().stream().map(each -> each.onRelations(renaming)).toList(),
+              aggregate.repeated());
+      case Equality _, Test _, Range _ -> this;
+    };
   }
 
   /** The relations that the literal reads, even by negating or aggregating over them. */

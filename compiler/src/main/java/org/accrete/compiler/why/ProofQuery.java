@@ -51,6 +51,9 @@ final class ProofQuery {
     }
   }
 
+  /** An aggregate's groups, and all the matches of its body in those. */
+  private record Grouped(Literal.Atom groups, List<Literal> body, Literal.Atom matches) {}
+
   private static final Term ANY = Literals.counter("any");
 
   private final RewrittenProgram program;
@@ -116,13 +119,12 @@ final class ProofQuery {
     List<Candidates> all =
         stratum.rules().stream().map(rule -> candidates(rule, cone, reading)).toList();
     for (Candidates each : all) {
-      Literals.atomsOf(stratum.relations(), each.body)
-          .forEach(premise -> program.rule(cone.apply(premise), List.of(each.rows)));
+      widenCone(stratum, each.rows, each.body, cone);
     }
     List<Members> members =
         members(stratum, all, cone, count -> inRounds ? countedBy(count, heights) : List.of());
     if (inRounds) {
-      heights.addRounds(search.rounds(), this::asked);
+      heights.addRounds(search.rounds(), stratum.isOrdered() ? cone : this::asked);
     } else {
       measure(heights, all, members);
     }
@@ -146,6 +148,19 @@ final class ProofQuery {
       }
     }
     walk(stratum, chosen, members, used);
+  }
+
+  /** Adds the rows of the recursion that these matches of the body read, within aggregates too. */
+  private void widenCone(
+      Stratum stratum, Literal.Atom matches, List<Literal> body, UnaryOperator<Literal.Atom> cone) {
+    Literals.atomsOf(stratum.relations(), body)
+        .forEach(premise -> program.rule(cone.apply(premise), List.of(matches)));
+    for (Literal.Aggregate aggregate : Lists.ofKind(Literal.Aggregate.class, body)) {
+      if (aggregate.relations().anyMatch(stratum.relations()::contains)) {
+        Grouped inner = grouped(matches, aggregate);
+        widenCone(stratum, inner.matches, inner.body, cone);
+      }
+    }
   }
 
   /** The instances of the rule that derive a wanted row, or give a value to a wanted count. */
@@ -287,13 +302,23 @@ final class ProofQuery {
       List<Literal> body = each.rule.text().isEmpty() ? List.of() : each.body;
       UnaryOperator<Literal.Atom> wanted =
           row -> stratum.relations().contains(row.relation()) ? used.apply(row) : asked(row);
-      instances.add(new Instances(each.rule, each.head, follow(steps, body, wanted)));
+      // Which steps are used may depend on the matches that are shown, so those cannot depend on
+      // it.
+      Literal.Atom possible = stratum.isOrdered() ? each.rows : steps;
+      instances.add(new Instances(each.rule, each.head, follow(steps, possible, body, wanted)));
     }
   }
 
-  /** Wants the rows that these matches of the body read. */
+  /**
+   * Wants the rows that these matches of the body read.
+   *
+   * @param possible has all of them. Its aggregates choose their matches to show
+   */
   private Matches follow(
-      Literal.Atom matches, List<Literal> body, UnaryOperator<Literal.Atom> wanted) {
+      Literal.Atom matches,
+      Literal.Atom possible,
+      List<Literal> body,
+      UnaryOperator<Literal.Atom> wanted) {
     Literals.atoms(body).stream()
         .filter(premise -> !program.isOnlyGiven(premise.relation()))
         .forEach(premise -> program.rule(wanted.apply(premise), List.of(matches)));
@@ -301,24 +326,44 @@ final class ProofQuery {
         matches,
         body,
         Lists.ofKind(Literal.Aggregate.class, body).stream()
-            .map(aggregate -> followAggregate(matches, aggregate))
+            .map(aggregate -> followAggregate(matches, possible, aggregate, wanted))
             .toList());
   }
 
-  /** A {@code min} or {@code max} rests on one match that reaches it. */
-  private Aggregated followAggregate(Literal.Atom enclosing, Literal.Aggregate aggregate) {
+  private Grouped grouped(Literal.Atom enclosing, Literal.Aggregate aggregate) {
     List<Term> group = List.copyOf(aggregate.variables());
     Literal.Atom groups = program.derive("groups", group, List.of(enclosing));
     List<Literal> body = Literals.withNamedArguments(aggregate.body(), groups.relation());
     List<Literal> chosen = new ArrayList<>(List.of(groups));
     aggregate.guard().ifPresent(guard -> chosen.add(new Literal.Test(guard)));
-    Literal.Atom all =
-        program.derive("matches", Literals.variables(group, body), Lists.concat(chosen, body));
+    return new Grouped(
+        groups,
+        body,
+        program.derive("matches", Literals.variables(group, body), Lists.concat(chosen, body)));
+  }
+
+  /** A {@code min} or {@code max} rests on one match that reaches it. */
+  private Aggregated followAggregate(
+      Literal.Atom enclosing,
+      Literal.Atom possible,
+      Literal.Aggregate aggregate,
+      UnaryOperator<Literal.Atom> wanted) {
+    Grouped grouped = grouped(possible, aggregate);
+    Literal.Atom groups = grouped.groups;
+    List<Term> group = groups.arguments();
+    List<Literal> body = grouped.body;
+    Literal.Atom all = grouped.matches;
+    List<Literal> isUsed =
+        enclosing.equals(possible)
+            ? List.of()
+            : List.of(program.derive("used_groups", group, List.of(enclosing)));
+    Function<Literal.Atom, Matches> showing =
+        shown -> follow(program.output(where("used_matches", shown, isUsed)), shown, body, wanted);
     if (Literals.isExtreme(aggregate)) {
       Literal reaches = new Literal.Equality(aggregate.result(), aggregate.value().orElseThrow());
       Literal.Atom shown =
           showFirst(where("extreme", all, List.of(reaches)), group, Literals.choices(body));
-      return new Aggregated(aggregate, Optional.empty(), follow(shown, body, this::asked));
+      return new Aggregated(aggregate, Optional.empty(), showing.apply(shown));
     }
     Literal.Atom ways = sizesOf(all, groups, aggregate);
     Literal.Atom shown = showFirst(all, group, Literals.choices(body));
@@ -330,7 +375,9 @@ final class ProofQuery {
       sizes = sizesOf(program.derive("counted", counted, List.of(all)), groups, aggregate);
     }
     return new Aggregated(
-        aggregate, Optional.of(program.output(sizes)), follow(shown, body, this::asked));
+        aggregate,
+        Optional.of(program.output(where("used_sizes", sizes, isUsed))),
+        showing.apply(shown));
   }
 
   private Literal.Atom sizesOf(Literal.Atom rows, Literal.Atom groups, Literal.Aggregate of) {
@@ -350,8 +397,7 @@ final class ProofQuery {
   }
 
   private Literal.Atom showFirst(Literal.Atom rows, List<Term> group, List<Term> choices) {
-    return program.output(
-        program.derive("shown", rows.arguments(), List.of(program.first(rows, group, choices))));
+    return program.derive("shown", rows.arguments(), List.of(program.first(rows, group, choices)));
   }
 
   private Literal isFew(Term matches) {

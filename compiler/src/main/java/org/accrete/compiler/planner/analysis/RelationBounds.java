@@ -245,6 +245,10 @@ final class RelationBounds {
       columns.subList(groups, columns.size()).clear();
       columns.add(result.orElse(Interval.of(type)));
       columns.add(result.isPresent() ? Interval.between(0, 0) : COUNTS);
+    } else if (definition.method() instanceof Definition.CountedDown(var countdown)) {
+      int groups = countdown.groupColumns();
+      columns.subList(groups, columns.size()).clear();
+      definition.sealedTypes().stream().skip(groups).map(Interval::of).forEach(columns::add);
     } else if (definition.method() instanceof Definition.Quantile(int groups, _)) {
       boolean isFinite = columns.getLast().isFinite();
       columns.subList(groups, columns.size()).clear();

@@ -153,6 +153,13 @@ public final class Maintenance {
         > inputs.stream().mapToLong(RelationStats::rows).sum()) {
       return Optional.of("more than a quarter of the rows are new");
     }
+    Set<String> helpers = new HashSet<>();
+    for (LogicalProgram.Stratum stratum : program.strata()) {
+      if (stratum.inputs().stream().anyMatch(helpers::contains)) {
+        return Optional.of(title(stratum) + " reads a part of a recursion that is not kept");
+      }
+      helpers.addAll(Lists.without(stratum.names(), stratum.results()));
+    }
     for (RelationStats input : inputs) {
       if (tiny.contains(input.name()) && !history.isExact(input)) {
         return Optional.of(

@@ -6,6 +6,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Countdown;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
@@ -51,6 +52,9 @@ public record Definition(
    * what was asked in the previous round, which is what lets it stand on a cycle.
    */
   public record PreviousRound() implements Method {}
+
+  /** The clauses derive the rows of a countdown, and the relation has its results. */
+  public record CountedDown(Countdown countdown) implements Method {}
 
   /**
    * Each vertex gets the best label among the seeds of its connected component. The clauses derive
@@ -189,6 +193,12 @@ public record Definition(
         || (method instanceof GroupBy groupBy && groupBy.function() != Reduction.Function.STDDEV);
   }
 
+  public Optional<Countdown> countdown() {
+    return method instanceof CountedDown(Countdown countdown)
+        ? Optional.of(countdown)
+        : Optional.empty();
+  }
+
   public Seal.Role role() {
     return switch (form) {
       case Free _, Windowed _ -> new Seal.Temporary();
@@ -199,11 +209,17 @@ public record Definition(
 
   /** The columns that tell rows apart, by any of which the relation may be routed. */
   public List<Integer> keyColumns() {
+    if (method instanceof CountedDown(Countdown countdown)) {
+      return Lists.upTo(countdown.groupColumns());
+    }
     return Lists.upTo(merge == Merge.SET ? types.size() : types.size() - 1);
   }
 
   /** The types that its table holds. */
   public List<Type> sealedTypes() {
+    if (method instanceof CountedDown(Countdown countdown)) {
+      return countdown.resultTypes(types);
+    }
     if (method instanceof GroupBy(int columns, var function, Type type)) {
       return new Reduction(function, type, columns, Reduction.Phase.WHOLE).reducedTypes(types);
     }

@@ -59,13 +59,16 @@ public final class LogicalProgram {
       return definitions.stream().allMatch(each -> each.method() instanceof Definition.Fixpoint);
     }
 
-    /** Its relations, but for those that have a table only for each round of a recursion. */
+    /** Whether it must stop and start again to tell an aggregate its groups. */
+    public boolean hasRounds() {
+      return definitions.stream()
+          .anyMatch(each -> each.method() instanceof Definition.PreviousRound);
+    }
+
+    /** Its relations, but for the helpers of rounds and countdowns, which get no lasting table. */
     public List<String> results() {
-      boolean inRounds =
-          definitions.stream().anyMatch(each -> each.method() instanceof Definition.PreviousRound);
-      return names().stream()
-          .filter(name -> !inRounds || !RelationNames.isGenerated(name))
-          .toList();
+      List<String> own = names().stream().filter(name -> !RelationNames.isGenerated(name)).toList();
+      return isRecursive() && !isPlain() && !own.isEmpty() ? own : names();
     }
 
     /** The key columns that a recursion of one relation always passes on unchanged. */

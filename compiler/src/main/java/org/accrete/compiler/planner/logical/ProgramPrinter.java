@@ -66,6 +66,10 @@ public record ProgramPrinter(ToIntFunction<String> arities) {
                   .formatted(
                       limit == Ordering.UNLIMITED ? "these" : "the first " + limit + " of these",
                       columns));
+      case Definition.CountedDown(var countdown) ->
+          notes.add(
+              "%s of these rows, grouped by the first %d, once a group has them all"
+                  .formatted(lowerCase(countdown.function()), countdown.groupColumns()));
       case Definition.PreviousRound _ -> notes.add("read as of the previous round");
       case Definition.Components operator ->
           notes.add(

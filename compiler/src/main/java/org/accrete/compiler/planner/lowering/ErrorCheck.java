@@ -80,6 +80,7 @@ public final class ErrorCheck {
       case MATCH_TOO_COSTLY ->
           "a `match` that is too much for nodes (its symbol's bytes times its pattern's states pass"
               + " 2^24)";
+      case CYCLE -> "a cycle of keys";
       case BAD_ARGUMENT -> "an argument that the function cannot take";
     };
   }

@@ -47,6 +47,13 @@ public final class LiteralTranslator {
     return new Translated(rule.number(), translation.variables, head, translation.body());
   }
 
+  /** Some literals of a rule that has these variables. */
+  static Body body(List<Literal> literals, Variables variables) {
+    LiteralTranslator translation = new LiteralTranslator(variables, false);
+    translation.addAll(literals);
+    return translation.body();
+  }
+
   private Body body() {
     return new Body(List.copyOf(goals), List.copyOf(aggregates));
   }
@@ -127,12 +134,17 @@ public final class LiteralTranslator {
   }
 
   private Expression expression(Term term) {
+    return expression(term, variables);
+  }
+
+  static Expression expression(Term term, Variables variables) {
     return switch (term) {
       case Term.Variable variable -> variables.of(variable);
       case Term.Constant(long bits, Type type) -> new Expression.Constant(bits, type);
       case Term.Text(String text) -> new Expression.Text(text);
       case Term.Apply(var operator, var operands, var type) ->
-          new Expression.Apply(operator, operands.stream().map(this::expression).toList(), type);
+          new Expression.Apply(
+              operator, operands.stream().map(each -> expression(each, variables)).toList(), type);
     };
   }
 }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.accrete.compiler.check.AskedKeys;
+import org.accrete.compiler.check.KeyOrder;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
@@ -46,20 +48,24 @@ public final class ProgramLowering {
   private final Map<String, RelationStats> inputs = new LinkedHashMap<>();
   private final Set<String> readLater = new HashSet<>();
   private final List<Stratum> needed = new ArrayList<>();
+  private final List<KeyOrder> orders = new ArrayList<>();
 
   /**
    * A logical program, with what it is planned from.
    *
    * @param inputs the rows of each relation that the logical program does not define
    * @param rules those that the answers depend on, each after those that it reads
+   * @param orders of the ordered recursions among them
    */
   public record Lowered(
       LogicalProgram program,
       Map<String, RelationStats> inputs,
       ProgramStatistics statistics,
-      List<Rule> rules) {}
+      List<Rule> rules,
+      List<KeyOrder> orders) {}
 
-  private ProgramLowering(Program program, List<String> answers, PlanningContext context) {
+  private ProgramLowering(Program written, List<String> answers, PlanningContext context) {
+    Program program = AskedKeys.restrict(written);
     this.context = context;
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
     Map<String, List<Fact>> facts = program.facts().stream().collect(groupingBy(Fact::relation));
@@ -99,12 +105,46 @@ public final class ProgramLowering {
       definitions.addAll(lowered);
     }
     List<Rule> rules =
-        lowering.needed.reversed().stream().flatMap(each -> each.rules().stream()).toList();
+        lowering.needed.reversed().stream()
+            .flatMap(each -> each.rules().stream())
+            .filter(rule -> !AskedKeys.isAskedKeys(rule.head().relation()))
+            .toList();
     return new Lowered(
-        new LogicalProgram(definitions, answers), lowering.inputs, statistics, rules);
+        new LogicalProgram(definitions, answers),
+        lowering.inputs,
+        statistics,
+        rules,
+        lowering.orders);
+  }
+
+  private List<Definition> lowerOrdered(Stratum stratum, LoweringScope scope) {
+    List<Rule> rules = new ArrayList<>(stratum.rules());
+    stratum.relations().stream()
+        .filter(name -> inputs.containsKey(givenName(name)))
+        .forEach(name ->
+            rules.add(OrderedLowering.copying(name, givenName(name), relation(name).types())));
+    KeyOrder order =
+        KeyOrder.of(new Stratum(stratum.relations(), rules, true), this::relation).orElseThrow();
+    orders.add(order);
+    // The planner may have to derive these in another way, so no pass may read their clauses
+    // instead.
+    boolean keepsNames = order.allowsPlainCycles();
+    OrderedLowering.define(
+        order,
+        scope,
+        (_, _) -> List.of(),
+        Map.of(),
+        name ->
+            keepsNames && !relation(name).isRequired()
+                ? new Definition.Stored(new Seal.Temporary())
+                : form(relation(name)));
+    return scope.definitions();
   }
 
   private List<Definition> lower(Stratum stratum, LoweringScope scope) {
+    if (stratum.isOrdered()) {
+      return lowerOrdered(stratum, scope);
+    }
     Map<String, List<Rule>> rules =
         stratum.rules().stream().collect(groupingBy(rule -> rule.head().relation()));
     for (String name : Lists.without(stratum.relations(), inputs.keySet())) {
@@ -192,7 +232,7 @@ public final class ProgramLowering {
     return "given " + relation;
   }
 
-  private static Merge merge(Relation relation) {
+  static Merge merge(Relation relation) {
     return switch (relation.mark()) {
       case NONE, UNION -> Merge.SET;
       case MIN -> Merge.MIN;

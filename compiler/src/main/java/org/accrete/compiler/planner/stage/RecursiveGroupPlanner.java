@@ -234,7 +234,8 @@ public final class RecursiveGroupPlanner {
             collects ? Merge.COLLECT : merge,
             route,
             lookups(name, columns),
-            wanted ? Optional.of(seal) : Optional.empty()),
+            wanted ? Optional.of(seal) : Optional.empty(),
+            relation.countdown()),
         fires ? accessPaths.growingRows() : Math.min(derived, possible),
         reachableRows());
   }

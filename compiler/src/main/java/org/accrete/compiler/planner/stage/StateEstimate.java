@@ -22,6 +22,8 @@ public record StateEstimate(long rowBytes, long memoryBytes) {
           case SET, MIN, MAX, COUNT, TOTAL -> width + HASH_BYTES_PER_ROW;
           // Its facts lie beside an index, which holds their keys.
           case FIRST -> Long.BYTES;
+          // Each group has an announcement, about one match, its counts and its result.
+          case COUNTDOWN -> 4 * width + HASH_BYTES_PER_ROW;
           // A parent for each vertex, and about as many pairs of parents.
           case LINK -> 2 * (width + HASH_BYTES_PER_ROW);
         };

@@ -64,6 +64,8 @@ final class StoreRoutes {
       }
     }
     relations.forEach((name, relation) -> chosen.put(name, relation.keyColumns()));
+    joined.replaceAll(
+        (name, routes) -> keepingGroupsWhole(Objects.requireNonNull(relations.get(name)), routes));
     for (int pass = 0; pass < PASSES; pass++) {
       relations.values().stream().filter(each -> !isJoined(each.name())).forEach(this::improve);
     }
@@ -72,6 +74,14 @@ final class StoreRoutes {
   /** One for each copy of the relation. Derived rows go to the first, which feeds the others. */
   List<List<Integer>> routes(String relation) {
     return joined.getOrDefault(relation, List.of(Objects.requireNonNull(chosen.get(relation))));
+  }
+
+  /** A countdown's rows go to its first copy, which therefore cannot be routed by a result. */
+  private static List<List<Integer>> keepingGroupsWhole(
+      Definition relation, List<List<Integer>> routes) {
+    return relation.countdown().isEmpty() || relation.keyColumns().containsAll(routes.getFirst())
+        ? routes
+        : Lists.concat(List.of(relation.keyColumns()), Lists.minus(routes, relation.keyColumns()));
   }
 
   private boolean isJoined(String relation) {
