@@ -28,6 +28,7 @@ nav:
       - docs/guide/refresh.md
       - docs/guide/versions.md
       - docs/guide/why.md
+      - docs/guide/sums-along-trees.md
       - docs/guide/fast-rules.md
       - docs/guide/console.md
       - docs/guide/comparison.md

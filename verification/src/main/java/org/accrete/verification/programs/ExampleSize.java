@@ -12,6 +12,8 @@ public enum ExampleSize {
   BRITTLE(350_000, 3_000),
   /** One of {@link ClassicProgram#COMPONENTS}, mostly over trees, where every link matters. */
   COMPONENTS(4_000_000, 3_000),
+  /** A random recursion that aggregates and negates along the links of a few dozen keys. */
+  TREES(1_000_000, 3_000),
   /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 

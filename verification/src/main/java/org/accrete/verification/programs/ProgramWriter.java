@@ -34,8 +34,15 @@ final class ProgramWriter {
           case DEEP -> ClassicProgram.ALL;
           case BRITTLE -> ClassicProgram.BRITTLE;
           case COMPONENTS -> ClassicProgram.COMPONENTS;
-          case SMALL, LARGE -> List.of();
+          case SMALL, LARGE, TREES -> List.of();
         };
+    if (size == ExampleSize.TREES) {
+      OrderedProgramWriter ordered = new OrderedProgramWriter(random);
+      ProgramWriter writer = new ProgramWriter(random, dialect, 1);
+      writer.lines.add(ordered.text());
+      writer.inputs.putAll(ordered.inputs());
+      return writer;
+    }
     if (!classics.isEmpty()) {
       boolean brittle =
           size == ExampleSize.BRITTLE || (size == ExampleSize.COMPONENTS && random.chance(0.8));

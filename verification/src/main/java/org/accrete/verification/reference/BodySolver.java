@@ -30,9 +30,20 @@ final class BodySolver {
   private final IdentityHashMap<Literal.Aggregate, List<Literal>> repeatedBodies =
       new IdentityHashMap<>();
 
+  /** Solves the bodies of aggregates, and looks up negations. */
+  private final BodySolver strict;
+
   BodySolver(Function<String, DerivedRows> relations, StepBudget budget) {
     this.relations = relations;
     this.budget = budget;
+    strict = this;
+  }
+
+  /** One whose aggregates and negations read other rows than its atoms do. */
+  BodySolver(Function<String, DerivedRows> relations, BodySolver strict) {
+    this.relations = relations;
+    this.strict = strict;
+    budget = strict.budget;
   }
 
   /** Says whether no fault counted. A fault in {@code found} always counts. */
@@ -91,7 +102,11 @@ final class BodySolver {
       case Literal.Atom atom -> match(atom, bindings, way);
       case Literal.Negation(String relation, List<Integer> columns, List<Term> arguments) -> {
         boolean absent =
-            relations.apply(relation).matching(columns, bindings.values(arguments)).isEmpty();
+            strict
+                .relations
+                .apply(relation)
+                .matching(columns, bindings.values(arguments))
+                .isEmpty();
         way.accept(absent ? bindings : null);
       }
       case Literal.Equality(Term left, Term right) ->
@@ -140,7 +155,7 @@ final class BodySolver {
     }
     Map<List<Value>, Value> assignments = new HashMap<>();
     Term value = aggregate.value().orElse(new Term.Constant(1, Type.NUMBER));
-    if (!solve(
+    if (!strict.solve(
         aggregate.body(),
         outer,
         found -> assignments.put(found.values(aggregate.locals()), found.valueOf(value)))) {

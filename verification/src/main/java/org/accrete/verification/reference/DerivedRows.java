@@ -23,6 +23,13 @@ final class DerivedRows {
     this.mark = mark;
   }
 
+  /** Another with the rows derived so far, none of them published. */
+  DerivedRows copy() {
+    DerivedRows copy = new DerivedRows(mark);
+    copy.derived.addAll(derived);
+    return copy;
+  }
+
   /** The row stays unseen until {@link #publish}. */
   void add(List<Value> row) {
     derived.add(row);

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.compiler.check.AskedKeys;
+import org.accrete.compiler.check.KeyOrder;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -23,20 +25,30 @@ import org.accrete.core.rows.Ordering;
  *
  * <p>The last round of a stratum reads only final values, so exactly its errors count. Strata on
  * which no output depends are not evaluated, and so cannot fail a query.
+ *
+ * <p>A stratum that aggregates or negates its own relations is evaluated again and again, each time
+ * with those reading the result of the time before. That knows nothing of keys, and comes to rest
+ * if they have no forbidden cycle.
  */
 public final class ReferenceEvaluator {
   private final Map<String, DerivedRows> relations = new HashMap<>();
   private final StepBudget budget;
-  private final BodySolver solver;
 
   private ReferenceEvaluator(Program program, StepBudget budget) {
     program.relations().forEach(each -> relations.put(each.name(), new DerivedRows(each.mark())));
     this.budget = budget;
-    this.solver = new BodySolver(this::contents, budget);
   }
 
   /** Throws {@link Undecided} if that takes too long. */
   public static Outcome evaluate(
+      Program program, Map<String, List<List<Value>>> inputs, StepBudget budget) {
+    Outcome whole = evaluateAll(program, inputs, budget);
+    Program asked = whole instanceof Outcome.Fixpoint ? program : AskedKeys.restrict(program);
+    // Only a failure among the keys that are asked for counts.
+    return asked.equals(program) ? whole : evaluateAll(asked, inputs, budget);
+  }
+
+  private static Outcome evaluateAll(
       Program program, Map<String, List<List<Value>>> inputs, StepBudget budget) {
     ReferenceEvaluator reference = new ReferenceEvaluator(program, budget);
     inputs.forEach((name, rows) -> rows.forEach(reference.contents(name)::add));
@@ -70,7 +82,8 @@ public final class ReferenceEvaluator {
     for (Stratum stratum : program.strata()) {
       if (reads(stratum).anyMatch(spoiled::contains)) {
         spoiled.addAll(stratum.relations());
-      } else if (stratum.relations().stream().anyMatch(needed::contains) && !saturate(stratum)) {
+      } else if (stratum.relations().stream().anyMatch(needed::contains)
+          && !derive(stratum, program)) {
         spoiled.addAll(stratum.relations());
         stratum.rules().forEach(rule -> blamed.add(rule.position().line()));
       }
@@ -93,8 +106,35 @@ public final class ReferenceEvaluator {
     return blamed.isEmpty() ? new Outcome.Fixpoint(answers) : new Outcome.EvaluationFails(blamed);
   }
 
+  /** Says whether the stratum has a result that is free of faults. */
+  private boolean derive(Stratum stratum, Program program) {
+    KeyOrder order = KeyOrder.of(stratum, program::relation).orElse(null);
+    if (order == null) {
+      return saturate(stratum, new BodySolver(this::contents, budget))
+          || AskedKeys.isAskedKeys(stratum.relations().getFirst());
+    }
+    publish(stratum);
+    if (new KeyCycles(order, this::contents, budget).anyIsForbidden()) {
+      return false;
+    }
+    Map<String, DerivedRows> given = Map.copyOf(relations);
+    while (true) {
+      Map<String, DerivedRows> before = Map.copyOf(relations);
+      stratum
+          .relations()
+          .forEach(name -> relations.put(name, Objects.requireNonNull(given.get(name)).copy()));
+      boolean sound =
+          saturate(stratum, new BodySolver(this::contents, new BodySolver(before::get, budget)));
+      if (stratum.relations().stream()
+          .allMatch(name ->
+              contents(name).rows().equals(Objects.requireNonNull(before.get(name)).rows()))) {
+        return sound;
+      }
+    }
+  }
+
   /** Says whether the fixpoint is free of faults. */
-  private boolean saturate(Stratum stratum) {
+  private boolean saturate(Stratum stratum, BodySolver solver) {
     publish(stratum);
     boolean sound;
     do {

@@ -18,11 +18,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.programs.SeededRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the reference evaluator against a solver that we did not write. */
 final class ClingoAgreesTest {
@@ -31,22 +35,59 @@ final class ClingoAgreesTest {
   /** Bounds the values that clingo has to keep, which are many for each row of the answer. */
   private static final long MOST_VALUES = 10_000;
 
-  @Test
-  void onHundredsOfRandomPrograms() {
+  @BeforeEach
+  void needsClingo() {
     assumeTrue(
         Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, "clingo"))),
         "the comparison with clingo: install it (on Debian, the package gringo)");
+  }
+
+  /** Keys that are in order leave a program one stable model. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "r(x, 0) :- edge(x, y), !r(y, _).",
+        "r(x, (x + t) % 3) :- edge(x, _), t = sum v : { edge(x, y), r(y, v) }.",
+        "r(x, n) :- edge(x, _), n = count : { edge(x, y), !r(y, 1) }.",
+        "r(y, y % 2) :- edge(_, y). r(x, (m + 1) % 4) :- edge(x, _), m = max v : { edge(x, y), r(y,"
+            + " v) }.",
+        "r(x, g) :- edge(x, _), g = range(0, 3), !s(x, g). s(x, g) :- edge(x, y), r(y, g), g < 2."
+      })
+  void onRecursionsThatAggregateOrNegate(String rules) {
+    for (int seed = 0; seed < 10; seed++) {
+      SeededRandom random = new SeededRandom(seed);
+      List<List<Value>> edges =
+          Stream.generate(() -> random.below(7))
+              .limit(12)
+              .map(x -> List.of(Value.of(x), Value.of(x + random.between(1, 3))))
+              .distinct()
+              .toList();
+      assertTrue(
+          compare(
+              Example.of(
+                  ".decl edge, r, s(x: number, y: number) .input edge .output edge, r, s\n" + rules,
+                  Map.of("edge", edges)),
+              seed));
+    }
+  }
+
+  @Test
+  void onHundredsOfRandomPrograms() {
     long compared = LongStream.range(0, SEEDS).parallel().filter(ClingoAgreesTest::compare).count();
     assertTrue(compared >= 500, "only " + compared + " programs could be compared");
   }
 
   private static boolean compare(long seed) {
-    Example example =
+    return compare(
         Example.draw(
             new SeededRandom(seed),
             Dialect.PORTABLE,
-            seed % 5 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL);
+            seed % 5 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL),
+        seed);
+  }
+
+  private static boolean compare(Example example, long seed) {
     if (!(example.expected() instanceof Outcome.Fixpoint(var relations))) {
       return false; // It overflows, which clingo would not notice.
     }

@@ -61,6 +61,32 @@ class DerivationsTest {
   }
 
   @Test
+  void onRandomRecursionsThatAggregate() {
+    int first = Integer.getInteger("why.first", 0);
+    IntStream.range(first, first + Integer.getInteger("why.count", 3))
+        .parallel()
+        .forEach(seed -> explainSomeRows(seed, ExampleSize.TREES));
+  }
+
+  @Test
+  void aSumAlongATreeIsFollowedToItsLeaves() {
+    String totals =
+        """
+        .decl halo(id: number, descendant: number, mass: number)
+        .decl total(halo: number, mass: number)
+        .output total
+        halo(1, -1, 100). halo(2, 1, 20). halo(3, 1, 3). halo(4, 2, 7). halo(9, -1, 9).
+        total(h, m + t) :- halo(h, _, m), t = sum x : { halo(p, h, _m), total(p, x) }.
+        """;
+    assertEquals(
+        Set.of("total(1, 130)", "total(2, 27)", "total(3, 3)", "total(4, 7)"),
+        explain(totals, "total(1, 130)").steps().stream()
+            .filter(step -> step.rule().isPresent())
+            .map(Explanation.Step::fact)
+            .collect(Collectors.toSet()));
+  }
+
+  @Test
   void aCountThatItsOwnConsequenceRaisedIsCitedAsItWas() {
     assertEquals(
         List.of("coming(3, 2)"),
@@ -313,7 +339,10 @@ cost(3, c / 2) :- cost(3, c).
 
   /** Asks about a row of each relation, and about a row that is pieced together from several. */
   private static void explainSomeRows(int seed) {
-    ExampleSize size = seed % 8 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL;
+    explainSomeRows(seed, seed % 8 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL);
+  }
+
+  private static void explainSomeRows(int seed, ExampleSize size) {
     Example example = Example.draw(new SeededRandom(seed), Dialect.WHOLE, size);
     if (!(example.expected() instanceof Outcome.Fixpoint)) {
       return;

@@ -57,6 +57,16 @@ class RefreshesAgreeTest {
     assertTrue(continued.get() > count / 2, () -> "only " + continued + " refreshes continued");
   }
 
+  @Test
+  void onRandomRecursionsThatAggregate() {
+    int first = Integer.getInteger("refreshes.first", 0);
+    IntStream.range(first, first + Integer.getInteger("refreshes.count", 3))
+        .parallel()
+        .forEach(seed ->
+            check(Example.draw(new SeededRandom(seed), Dialect.WHOLE, ExampleSize.TREES), seed));
+    assertTrue(continued.get() > 0, "no refresh continued");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

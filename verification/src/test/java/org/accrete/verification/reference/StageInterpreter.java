@@ -56,6 +56,7 @@ final class StageInterpreter {
   private final Map<List<Object>, Integer> indexedCounts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
   private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
+  private final Map<Place, InterpretedCountdown> countdowns = new HashMap<>();
   private final Set<List<Object>> accumulated = new HashSet<>();
   final Set<EvaluationError> errors = new HashSet<>();
   long joined;
@@ -78,6 +79,7 @@ final class StageInterpreter {
       Collections.swap(next, random.nextInt(next.size()), next.size() - 1);
       next.removeLast().run();
     }
+    countdowns.values().forEach(each -> each.unfinished().ifPresent(errors::add));
   }
 
   List<List<Value>> rows(int store, int partition) {
@@ -283,6 +285,17 @@ final class StageInterpreter {
   }
 
   private void merge(Place place, List<Value> emitted) {
+    Store store = plan.stores().get(place.store());
+    if (store.countdown().isPresent()) {
+      countdowns
+          .computeIfAbsent(place, _ -> new InterpretedCountdown(store))
+          .add(emitted)
+          .ifPresent(result -> {
+            facts.computeIfAbsent(place, _ -> new LinkedHashMap<>()).put(result, result);
+            waiting.add(() -> fire(place, result));
+          });
+      return;
+    }
     Store.Merge merge = plan.stores().get(place.store()).merge();
     List<Value> arrived = merge == Store.Merge.TOTAL ? total(place, emitted) : emitted;
     boolean whole = merge == Store.Merge.SET || merge == Store.Merge.COLLECT;

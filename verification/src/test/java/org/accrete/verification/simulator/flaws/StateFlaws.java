@@ -18,6 +18,10 @@ final class StateFlaws {
               test("StoreStateTest", "aRewindReachesTheBackup"),
               edit("FiringQueue", "facts.changed(fact);", "")),
           new Flaw(
+              "A_REPLAYED_ROW_COUNTS_DOWN_AGAIN",
+              drill("CRASHES_IN_SUMS_ALONG_TREES"),
+              edit("CountdownStore", "|| isRepeat(state, columns, i)", "")),
+          new Flaw(
               "A_RESUMED_JOIN_READS_NEW_VALUES",
               test("StoreJoinTest", "aResumedJoinGivesTheRestOfItsVectorAsIfNothingHadImproved"),
               edit("StoreJoin", "values[row] = in.next();", "in.next();")),
