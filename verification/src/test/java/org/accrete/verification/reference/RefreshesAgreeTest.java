@@ -64,7 +64,30 @@ class RefreshesAgreeTest {
         .parallel()
         .forEach(seed ->
             check(Example.draw(new SeededRandom(seed), Dialect.WHOLE, ExampleSize.TREES), seed));
-    assertTrue(continued.get() > 0, "no refresh continued");
+  }
+
+  /** The append ends the proof that ids are unique, so the refresh has another plan. */
+  @Test
+  void aSumAlongTreesIsRefreshedFromItsSavedRows() {
+    String text =
+        """
+        .decl halo(id: number, descendant: number) .input halo
+        .decl size(halo: number, haloes: number) .output size
+        size(h, 1 + t) :- halo(h, _), t = sum x : { halo(p, h), size(p, x) }.
+        """;
+    var query = new InterpretedQuery(2, new PlannerThresholds(0, 1000, 0, 0, 0, 4), new Random(1));
+    var haloes =
+        LongStream.range(0, 40).mapToObj(x -> List.of(Value.of(x), Value.of(x / 2 - 1))).toList();
+    var save = new InterpretedSave(Compiler.compile(Example.FILE, text), query);
+    for (int loaded : List.of(38, 40)) {
+      query.loadClustered(
+          "halo",
+          List.of(Type.NUMBER, Type.NUMBER),
+          haloes.subList(loaded == 40 ? 38 : 0, loaded),
+          0);
+      save.run(Example.of(text, Map.of("halo", haloes.subList(0, loaded))).expected(), 0);
+    }
+    assertTrue(save.hasContinued);
   }
 
   @ParameterizedTest
