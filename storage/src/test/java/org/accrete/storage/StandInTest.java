@@ -119,6 +119,27 @@ class StandInTest {
   }
 
   @Test
+  void aBackupIsComparedWithATransferOfHalfAMinuteAgo() {
+    cluster.placeWithCold(0, 2, 5);
+    cluster.await(cluster.publish(0, part));
+    cluster.runFor(30);
+    place(false);
+    processors.speed = node -> node.equals(id(1)) ? 0.05 : 1;
+    part = cluster.invent(CHUNKS * CHUNK_BYTES);
+    assertFalse(cluster.await(cluster.publish(0, part)).holders().contains(id(1)));
+  }
+
+  @Test
+  void anOwnerFetchesItsOwnPartBeforeTheOthers() {
+    Replicas backedUp = cluster.replicas(0, 1);
+    cluster.place(List.of(backedUp, backedUp, backedUp, cluster.replicas(1, 0)));
+    processors.speed = node -> node.equals(id(1)) ? 0.5 : 1;
+    List<Part> parts = cluster.inventOnePerPartition(CHUNKS * CHUNK_BYTES);
+    cluster.await(parts.stream().map(each -> cluster.publish(0, each)).toList().getLast());
+    assertTrue(processors.chunks < 2.5 * CHUNKS, processors.chunks + " chunks");
+  }
+
+  @Test
   void aTrickleEndsAfterTwoMinutesHoweverBusyTheNodeIs() {
     part = cluster.invent(10 * CHUNKS * CHUNK_BYTES);
     slow.add(id(1));

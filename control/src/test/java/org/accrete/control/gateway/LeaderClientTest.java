@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,12 @@ import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.message.StoredBlock;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Members;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +39,30 @@ class LeaderClientTest {
           (_, _, frame) ->
               sent.add((ControlMessage.Call) Codec.decode(ControlMessage.class, frame)),
           Runnable::run);
+
+  @Test
+  void blocksAreRecordedTogetherOnceOneIsWaitedFor() {
+    BlockRecorder recorder = new BlockRecorder(client);
+    StoredBlock block =
+        new StoredBlock(
+            new LoadedBlock(new Part(1, 0, 0, 1, 8, 0), Statistics.EMPTY, List.of()), 0);
+    var verdict = new LeaderReply.BlockVerdict(Optional.empty(), false, true, 0);
+    var first = recorder.add(ADA, 1, block);
+    var _ = recorder.add(ADA, 1, block);
+    assertEquals(List.of(), sent);
+    recorder.flush(ADA, 1);
+    var _ = recorder.add(ADA, 1, block);
+    recorder.flush(ADA, 1);
+    for (int blocks : List.of(2, 1)) {
+      ControlMessage.Call call = sent.removeFirst();
+      assertEquals(List.of(), sent);
+      assertEquals(blocks, ((LeaderRequest.RecordBlocks) call.request()).blocks().size());
+      LeaderReply reply = new LeaderReply.BlockVerdicts(Collections.nCopies(blocks, verdict));
+      client.onReply(Members.id(0), new ControlMessage.CallReply(call.id(), reply));
+    }
+    assertEquals(List.of(), sent);
+    assertEquals(verdict, first.resultNow());
+  }
 
   @Test
   void oneAnalystsPollsNeitherFloodTheLeaderNorHoldUpOtherRequests() {
