@@ -21,8 +21,28 @@ The roofline is a hundredth of a fresh run: 0.1 to 0.2 s. The operators of a ref
 | Every virtual relation's delta took a stage, and so did rederiving and indexing suspects. | A delta of up to three clauses is unfolded into its readers. Suspects are rederived in the stage that finds them, and sealed as an index. A set's new rows are sealed as its segments lie. | Stages: 7 to 5 for `overlap-trees`, 15 to 12 for `gadget4-trees`, 13 to 9 or 10 for `sublink-trees`. |
 | The passes ran again whenever any index was built, and finished deltas were unfolded again at every stage. | The passes are not shown indexes. A relation that has a table is not defined again. | The passes run once. They were 18% of the planner's samples. |
 | A set was kept if it looked smaller than the estimate of its input. | The input's true size is used. | One table of a row for each halo fewer, in each builder. |
-| A program that follows the last snapshot's haloes replaces all that it derived. Deleting and rederiving that took 103 stages. | `WholesaleChange` sees from the first deltas that a quarter of some relation is lost, and that what rests on it is an eighth of all rows. The query then seals an empty table that records why, and goes on afresh. | `accretion-histories` on 26,000 haloes took 38 s against 4. It is now within twice a rerun, plus 2 s. |
+| A program that follows the last snapshot's haloes replaces all that it derived. Deleting and rederiving that took 103 stages. | `WholesaleChange` sees from the first deltas that a quarter of some relation is lost, and that what rests on it is an eighth of all rows. The query then seals an empty table that records why, and goes on afresh. | `accretion-histories` on 26,000 haloes took 38 s against 4. It is now within twice a rerun, plus 2 s. On 40,000 haloes it takes 29 stages, where a fresh run takes 26. |
 | A rule with five aggregates has up to 32 clauses for each delta rule. | Small kept relations are derived whole when a rule reads more than two. With 256 clauses more than twice the program's, the query goes on afresh. | Not measured. |
+
+## Results
+The aim was 5% of a fresh run, or a second. **It is missed.** The last refresh of each row had the digests of a fresh run. The slowest refresh of each is the first.
+
+| program | haloes | fresh run | refresh | share | joins, fresh and refresh | MB written |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overlap-trees` | 0.96M | 5.7 s | 1.4 to 2.5 s | 26% | 11.4M, 0.13M | 5 |
+| `sublink-trees` | 0.96M | 9.3 s | 3.1 to 4.4 s | 37% | 20.6M, 0.27M | 7 to 10 |
+| `gadget4-trees` | 0.96M | 11.0 s | 3.6 to 4.9 s | 33% | 15.9M, 0.31M | 8 |
+| `overlap-trees`, 3.5 particles to a halo | 9.4M | 25.8 s | 1.7 to 1.9 s | 6.5% | 102M, 0.93M | 18 to 21 |
+
+The other two builders were not run at that size. For the history, 2,000 haloes to a snapshot were loaded up to the 6th or the 896th, and four snapshots were then appended:
+
+| program | 7th to 10th snapshot | 897th to 900th | joins, early and late |
+| --- | --- | --- | --- |
+| `overlap-trees` | 1.5 to 1.8 s | 1.4 to 2.1 s | 28,000 to 32,000; 25,000 to 27,000 |
+| `gadget4-trees` | 3.9 to 5.3 s | 3.0 to 3.5 s | 62,000 to 66,000; 63,000 to 67,000 |
+
+The ninth ran afresh, and its joins are left out: the catalogue passed 16,384 rows, below which nothing is kept. So small a refresh is no quicker than a fresh save, which took 1.6 and 3.9 s.
+900 real appends were not tried. `merger-rates` on 40,000 haloes ran afresh because `primary_time` had not been kept, and the cause of that was not looked for.
 
 ## Options that lost
 - **Running the deltas as a small query,** on one node in memory. It was weighed, not built. The delta rules are chosen by which deltas turn out empty, so one plan for all of them would have many times the clauses.

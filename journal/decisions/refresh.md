@@ -36,8 +36,11 @@ Three nodes on four shared cores, `overlap-trees`, the first refresh after 898 s
 
 The three were made together. Their shares are read from the lists of stages, and were not timed apart.
 
+With 200M rows in 900 snapshots on eight nodes of two threads, a first run and a refresh took: `shortest-paths` 8.3 s and 0.4 to 0.7 s, `components` 29.5 and 2.4 to 2.7, `sublink-trees` 32.8 and 3.2 to 3.5,
+`gadget4-trees` 20.6 and 4.1 to 6.9, `overlap-trees` 7.5 and 1.8 to 2.2, and `lineage` 9.4 and 2.5 to 4.5.
+
 ## Wrong guesses
-- That rows would set the cost. They do not: [the figures](../../docs/guide/refresh.md#what-it-costs) are 130 to 360 ms for each stage, except in `lineage`. A refresh usually sends 1 or 2% of a first run's bytes.
+- That rows would set the cost. They do not: the figures were 130 to 360 ms for each stage, except in `lineage`. A refresh usually sends 1 or 2% of a first run's bytes.
   Only `shortest-paths` meets the 5% in time. `overlap-trees` takes 1.6 to 1.9 s after ten snapshots and 1.8 to 2.2 s after 900, and `shortest-paths` 0.4 to 0.5 s and 0.4 to 0.7 s. After ten, a fresh run is as quick or quicker.
   `lineage` takes 1.0 to 1.2 s and 2.5 to 4.5 s, so it does grow, and the cause was not looked for. The other three programs were not timed after ten at this size.
 - That a group without a former row is new. A `stddev` of one value has no row. The differential test found that.
@@ -45,6 +48,8 @@ The three were made together. Their shares are read from the lists of stages, an
   A recursion now ignores a lost row if the columns that its rule reads are still there.
 
 ## What is left
+[A later entry](refresh-follows-the-snapshot.md) takes up the first three.
+
 - Planning is about 40% of a refresh's time, and 45% of that is optimising the same program again for every stage. A plan that a query keeps would remove it.
 - The deltas after the first stage have a few thousand rows. Running them fused, as a small query runs, is the way to the 5%.
 - A deletion that does reach most of a recursion costs about three fresh runs. Nothing stops it early.
