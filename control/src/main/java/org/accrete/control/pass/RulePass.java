@@ -53,6 +53,11 @@ final class RulePass {
     return summaries.size() == board.partitions;
   }
 
+  /** Whether a task that had ended is to be done again. */
+  boolean isRepeating() {
+    return summaries.keySet().stream().anyMatch(partition -> !board.made.get(partition));
+  }
+
   Optional<TaskSummary.Output> totalFor(int pass) {
     return Optional.ofNullable(totals.get(pass));
   }

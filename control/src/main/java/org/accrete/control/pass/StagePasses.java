@@ -236,6 +236,7 @@ public final class StagePasses {
     long rows = stage.plan().inputs().stream().mapToLong(table -> table.statistics().rows()).sum();
     return board.totals.progress(
         state.view(),
+        board.rules().stream().anyMatch(RulePass::isRepeating),
         entries.isEmpty() ? StageProgress.Phase.RUNNING : StageProgress.Phase.SEALING,
         (long) ((1 - done) * rows),
         entries.isEmpty() ? board.partitions : unsealed.cardinality(),

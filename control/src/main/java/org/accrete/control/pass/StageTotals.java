@@ -61,9 +61,10 @@ final class StageTotals {
     return errors;
   }
 
-  /** With no rewind to wait for, it has always made up for its epoch. */
+  /** It has made up for every fault, unless it {@code repeats} tasks whose runs were lost. */
   StageProgress progress(
       ClusterView view,
+      boolean repeats,
       StageProgress.Phase phase,
       long pending,
       int unsealed,
@@ -84,7 +85,7 @@ final class StageTotals {
     return new StageProgress(
         epoch,
         phase,
-        epoch,
+        repeats ? Long.MIN_VALUE : epoch,
         pending,
         unsealed,
         work,

@@ -125,7 +125,7 @@ final class StageLifecycle {
         work.without((name, _) -> next.unneededTables().contains(name))
             .withCached(cachedTablesOf(next, planned))
             .withFirstOwners(firstOwners));
-    StagePlan plan = TaskedStages.choose(next.stage(), planned.thresholds());
+    StagePlan plan = TaskedStages.choose(next.stage(), planned);
     begin(
         run,
         plan,

@@ -3,10 +3,11 @@ package org.accrete.control.query;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.pass.PassManager;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RunningStage;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.runtime.pass.PassGraph;
 import org.accrete.runtime.port.StageDecisions;
@@ -20,10 +21,18 @@ record TaskedStages(
     Catalogue state, PassManager passes, StageLifecycle stages, QueryScheduler queries) {
 
   /**
+   * Among a few nodes the exchange is quicker, since a worker counts all its partitions together
+   * and short stages are not copied. That ends once a node has about half a billion rows.
+   */
+  private static final int SMALL_CLUSTER_FACTOR = 32;
+
+  /**
    * The plan as it is to run. Tasks cost a few rounds of messages, which a small stage would feel.
    */
-  static StagePlan choose(StagePlan plan, PlannerThresholds thresholds) {
-    return ServiceClass.scannedRows(plan) >= thresholds.taskRows() && PassGraph.fits(plan)
+  static StagePlan choose(StagePlan plan, PlanningContext planned) {
+    int factor = ClusterSize.isSmall(planned.nodes()) ? SMALL_CLUSTER_FACTOR : 1;
+    return ServiceClass.scannedRows(plan) / factor >= planned.thresholds().taskRows()
+            && PassGraph.fits(plan)
         ? plan.withRecovery(StagePlan.Recovery.REPEAT_TASKS)
         : plan;
   }

@@ -19,8 +19,8 @@ public final class ClusterSize {
 
   /**
    * Whether one node is a large share of the cluster. Partitions then divide evenly also after a
-   * loss; long stages rest while a lookup runs; and there are too few links for packets to need a
-   * budget.
+   * loss; long stages rest while a lookup runs; only huge stages run as tasks; and there are too
+   * few links for packets to need a budget.
    */
   public static boolean isSmall(int nodes) {
     return nodes <= MOST_IN_SMALL_CLUSTER;

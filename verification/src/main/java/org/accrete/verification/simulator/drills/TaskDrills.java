@@ -5,10 +5,13 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.MadePart;
 import org.accrete.control.state.PassEntry;
@@ -69,6 +72,10 @@ final class TaskDrills {
           new Drill("TASKS_OF_A_LOST_NODE", USUAL, TaskDrills::ofALostNode),
           new Drill("TASKS_BESIDE_A_SLOW_NODE", USUAL, TaskDrills::besideASlowNode),
           new Drill("TASKS_THAT_MEET_AN_ERROR", USUAL, TaskDrills::withAnError),
+          new Drill(
+              "TASKS_BEYOND_LIMITS",
+              DrillSettings.of(4).withVectorsOf(64).withTasks(),
+              TaskDrills::beyondLimits),
           new Drill("TASKS_THAT_ARE_TOO_LONG", USUAL, TaskDrills::tooLong));
 
   private TaskDrills() {}
@@ -171,6 +178,44 @@ final class TaskDrills {
     long query = cluster.submitClustered(job(rules, members(cluster.random(), 150, 6)), "particle");
     QueryState state = finishAsTasks(cluster, query).state();
     cluster.assertAtMost("answers despite the error", state == QueryState.FAILED ? 0 : 1, 0);
+  }
+
+  /** The rows pass a quota, and then fill the disks. Each query is told why, and leaves nothing. */
+  private static void beyondLimits(DrillCluster cluster) {
+    String rules =
+        """
+        .decl many(id: number, halo: number) .output many
+        many((p * 8 + s) * 7919 * k % 1000003, h) :- member(p, s, h), k = range(0, 20 + h).
+        """;
+    long first =
+        cluster.submitClustered(job(COUNTS, members(cluster.random(), 150, 6)), "particle");
+    Optional<String> dataset = finishAsTasks(cluster, first).dataset();
+    failsFor(cluster, "quota", request("small", MEMBER + rules, dataset, 16 << 10));
+    cluster.assertAtMost("stages that kept their tasks", 1 - cluster.taskHistory().givenUp(), 0);
+    cluster.advance(10 * SECOND);
+    cluster.limitDisks(cluster.mostBytesUsed() + 15_000);
+    cluster.expectShortage();
+    int begun = cluster.taskHistory().begun();
+    failsFor(cluster, "disks are full", request("large", MEMBER + rules, dataset, 0));
+    cluster.assertAtMost(
+        "stages too few that ran as tasks", begun + 1 - cluster.taskHistory().begun(), 0);
+    cluster.deleteEverything();
+  }
+
+  private static QueryRequest request(
+      String id, String text, Optional<String> dataset, long quotaBytes) {
+    return new QueryRequest(
+        id, Example.FILE, text, dataset, Map.of(), Optional.empty(), 0, quotaBytes);
+  }
+
+  private static void failsFor(DrillCluster cluster, String cause, QueryRequest request) {
+    long query = cluster.ask(service -> service.submit(Caller.OPERATOR, request)).id();
+    cluster.awaitEnd(query);
+    QueryReport ended = cluster.status(query);
+    if (ended.state() != QueryState.FAILED || !ended.reason().contains(cause)) {
+      throw new AssertionError(
+          "not failed for '%s', but %s: %s".formatted(cause, ended.state(), ended.reason()));
+    }
   }
 
   /** Each task would take minutes, so the stage goes to the exchange, whose work is saved. */
