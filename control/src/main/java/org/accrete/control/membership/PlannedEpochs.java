@@ -23,12 +23,16 @@ final class PlannedEpochs {
   /** About what a rewind costs. */
   private static final long LONGEST_PAUSE_MILLIS = 3_000;
 
+  /** Every load outdates the reports, so among many loads no pause would ever last to its end. */
+  private static final int MOST_CALLED_OFF = 3;
+
   private record Move(long reportVersion, Set<Long> stages, Set<Long> awaited, Runnable commit) {}
 
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
   private @Nullable Move move;
+  private int calledOff;
   private long beganAtMillis;
   private long drainMillis;
   private Set<Long> stalled = Set.of();
@@ -53,12 +57,13 @@ final class PlannedEpochs {
 
   /**
    * Drains the stages up to {@code lastStage}, and then runs {@code commit}, which begins the
-   * epoch. It is not run if the placement or the members change first, or a stage begins its seal.
+   * epoch. It is not run if the nodes' reports are outdated first, or a stage begins its seal. Once
+   * that has happened a few times in an epoch, it is run at once.
    */
   void begin(Set<Integer> partitions, long lastStage, Runnable commit) {
     Set<Long> stages = new TreeSet<>(stagesIn(Phase.RUNNING));
     stages.removeIf(stage -> stage > lastStage);
-    if (partitions.isEmpty() || stages.isEmpty()) {
+    if (partitions.isEmpty() || stages.isEmpty() || calledOff >= MOST_CALLED_OFF) {
       commit.run();
       return;
     }
@@ -88,10 +93,12 @@ final class PlannedEpochs {
     if (state.epoch().reportVersion() != current.reportVersion()
         || stagesIn(Phase.SEALING).stream().anyMatch(current.stages()::contains)) {
       move = null;
+      calledOff++;
       context.plannedMoves().setPause(Optional.empty());
     } else if (current.awaited().isEmpty() || drainMillis >= LONGEST_PAUSE_MILLIS) {
       // The pause ends with its epoch.
       move = null;
+      calledOff = 0;
       current.commit().run();
       stalled = current.stages();
       stalledInEpoch = state.epoch().number();
@@ -104,6 +111,7 @@ final class PlannedEpochs {
     if (state.epoch().number() != stalledInEpoch) {
       stalledInEpoch = state.epoch().number();
       isPlanned = false;
+      calledOff = 0;
       beganAtMillis = workingState.millis();
       drainMillis = 0;
       stalled =

@@ -4,10 +4,12 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
@@ -22,7 +24,8 @@ final class MoveDrills {
       List.of(
           new Drill("A_THIRD_OF_THE_SPEED", SIX, MoveDrills::aThirdOfTheSpeed),
           new Drill("SLOW_NODES_IN_TURN", SIX, MoveDrills::slowInTurn),
-          new Drill("CRASH_AROUND_A_MOVE", SIX, MoveDrills::crashAroundAMove));
+          new Drill("CRASH_AROUND_A_MOVE", SIX, MoveDrills::crashAroundAMove),
+          new Drill("DRAIN_AMONG_APPENDS", SIX, MoveDrills::drainAmongAppends));
 
   private MoveDrills() {}
 
@@ -77,6 +80,23 @@ final class MoveDrills {
     cluster.inject(FaultType.POWER_CUT, victim, 20 * SECOND);
     cluster.slowDown(slow, 1);
     cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), 30);
+  }
+
+  /** Each append calls off the pause that comes before the move. */
+  private static void drainAmongAppends(DrillCluster cluster) {
+    List<List<Value>> few = DrillPrograms.tree(cluster.random(), 20, 5);
+    long other = cluster.submitClustered(DrillPrograms.paths(few, 1), "from");
+    cluster.finish(other);
+    long query = cluster.submitClustered(paths(cluster, 25), "from");
+    cluster.advance(20 * SECOND);
+    NodeId node = cluster.random().pick(cluster.workers());
+    cluster.ask(service -> service.drain(Caller.OPERATOR, node, true));
+    for (int appends = 0; owned(cluster, node) > 0; appends++) {
+      cluster.assertAtMost("appends before the node has given up its work", appends, 50);
+      cluster.appendUnder(other, "edge", few);
+      cluster.advance(SECOND / 20);
+    }
+    cluster.finish(query);
   }
 
   private static Example paths(DrillCluster cluster, int tries) {
