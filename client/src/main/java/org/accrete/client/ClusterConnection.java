@@ -107,8 +107,9 @@ final class ClusterConnection {
    */
   void pardonNodes() {
     if (knownNodes.hasSuspects()) {
-      call(ApiRequest.get("cluster").asCostly(), ClusterStatus.class).nodes().stream()
-          .filter(ClusterStatus.Member::takesWork)
+      ClusterStatus status = call(ApiRequest.get("cluster").asCostly(), ClusterStatus.class);
+      status.nodes().stream()
+          .filter(status::sendsWorkTo)
           .forEach(member -> knownNodes.trust(member.id()));
     }
   }
@@ -116,7 +117,7 @@ final class ClusterConnection {
   /** Asks for the cluster's status, and from then on uses every node that is up and well. */
   ClusterStatus discoverNodes() {
     ClusterStatus status = call(ApiRequest.get("cluster"), ClusterStatus.class);
-    status.nodes().forEach(member -> knownNodes.listed(member.id(), member.takesWork()));
+    status.nodes().forEach(member -> knownNodes.listed(member.id(), status.sendsWorkTo(member)));
     return status;
   }
 }

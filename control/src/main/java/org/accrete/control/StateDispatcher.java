@@ -162,7 +162,10 @@ final class StateDispatcher {
           state.members().stream().sorted(Comparator.comparing(Member::host)).toList();
       int hosts = (int) all.stream().map(Member::host).distinct().count();
       List<NodeId> relays =
-          next.live().stream().filter(member -> !member.isRelieved()).map(Member::id).toList();
+          next.live().stream()
+              .filter(member -> !member.isRelieved() && !member.isSparedAmong(next.live().size()))
+              .map(Member::id)
+              .toList();
       router.update(all.stream().map(Member::id).toList(), relays, hosts);
       replicaSet =
           next.placement().stream().filter(s -> s.allHolders().contains(self.id())).toList();

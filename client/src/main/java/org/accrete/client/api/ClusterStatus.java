@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import org.accrete.core.env.ClusterSize;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,12 @@ public record ClusterStatus(
     List<LostRelation> lost,
     List<String> warnings,
     @Nullable String redundancyWarning) {
+
+  /** Whether the member takes work, and is not left to coordinate a large cluster. */
+  public boolean sendsWorkTo(Member member) {
+    return member.takesWork()
+        && !(member.coordinator() && ClusterSize.sparesCoordinator(member.threads(), nodes.size()));
+  }
 
   /** A stored relation of which some part is on no node that is up. */
   public record LostRelation(String dataset, String relation) {}

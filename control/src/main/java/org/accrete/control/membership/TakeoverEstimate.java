@@ -3,6 +3,8 @@ package org.accrete.control.membership;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LoadHistory;
+import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
@@ -32,9 +34,9 @@ final class TakeoverEstimate {
   }
 
   /**
-   * For trouble that began so long ago. It is no more than the oldest query had taken by then, and
-   * is 0 if no stage has state on the node. It is also 0 for trouble that came with this leader's
-   * election, which has cost an epoch already.
+   * For trouble that began so long ago. It is no more than the oldest query or sorting load had
+   * taken by then, and is 0 if the node owns nothing. It is also 0 for trouble that came with this
+   * leader's election, which has cost an epoch already.
    */
   long nanos(NodeId node, long agoNanos) {
     long beganMillis = workingState.millis() - agoNanos / 1_000_000;
@@ -48,8 +50,21 @@ final class TakeoverEstimate {
             .mapToLong(stage -> earlierMillis(stage) + beganMillis - stage.startedAtMillis())
             .max()
             .orElse(0);
+    workMillis = Math.max(workMillis, loadMillis(beganMillis));
     long epochsMillis = EPOCHS_THERE_AND_BACK * rebalancer.epochCostMillis();
     return Math.clamp(Math.min(workMillis, epochsMillis), 0, MOST_MILLIS) * 1_000_000;
+  }
+
+  /**
+   * A load's tasks go round a silent node, but its eviction has every holder copy and move parts.
+   */
+  private long loadMillis(long untilMillis) {
+    return state.all(PassEntry.class).stream()
+        .filter(pass -> pass.isRunning() && !pass.isOfStage())
+        .flatMap(pass -> state.find(LoadHistory.class, pass.load()).stream())
+        .mapToLong(load -> untilMillis - load.beganMillis())
+        .max()
+        .orElse(0);
   }
 
   private long earlierMillis(RunningStage stage) {

@@ -47,7 +47,7 @@ final class InputHolders {
   }
 
   /** By ordinal, the nodes that have each staged block, live or not. A newer holder goes first. */
-  static Map<Integer, List<NodeId>> ofBlocks(long table, Catalogue state) {
+  private static Map<Integer, List<NodeId>> ofBlocks(long table, Catalogue state) {
     Map<Integer, List<NodeId>> holders = new HashMap<>();
     List<HeldBlocks> all = state.all(HeldBlocks.class, table);
     all.forEach(held -> add(held.remade(), held.node(), holders));

@@ -40,7 +40,7 @@ import org.accrete.runtime.port.RunDirectory;
  * every copy of one of its files is lost, and the partition is then made again.
  */
 public final class PassManager {
-  private static final long REVIEW_MILLIS = 100;
+  private static final int REVIEWS_PER_REPORT = 4;
   private static final int MOST_FAILURES_OF_A_TASK = 3;
   private static final int FEWEST_COMPLAINTS = 3;
 
@@ -298,7 +298,8 @@ public final class PassManager {
     }
     stages.step();
     if (now >= reviewAtMillis) {
-      reviewAtMillis = now + REVIEW_MILLIS;
+      reviewAtMillis =
+          now + PassRunner.reportMillis(state.view().live().size()) / REVIEWS_PER_REPORT;
       for (TaskBoard board : runningBoards()) {
         board.reviewPace();
         stages.having(board.table).ifPresent(stage -> stage.shun(lagging(board, now)));

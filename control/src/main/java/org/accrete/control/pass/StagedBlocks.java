@@ -1,6 +1,7 @@
 package org.accrete.control.pass;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -146,12 +147,19 @@ public final class StagedBlocks {
     troubledSince.put(table, troubled);
     wanted.remove(table);
     if (!givenUp.isEmpty() || heldFirst < blocks.size()) {
-      Map<Integer, List<NodeId>> holders = InputHolders.ofBlocks(table, state);
+      BitSet prompt = new BitSet();
+      BitSet alive = new BitSet();
+      for (HeldBlocks held : all) {
+        if (!givenUp.contains(held.node())) {
+          held.markIn(prompt);
+        } else if (state.view().isLive(held.node())) {
+          held.markIn(alive);
+        }
+      }
+      Wanted now = wanted(table);
       for (Part block : blocks) {
-        List<NodeId> nodes = holders.getOrDefault(block.ordinal(), List.of());
-        if (givenUp.containsAll(nodes)) {
-          boolean isLost = nodes.stream().noneMatch(state.view()::isLive);
-          (isLost ? wanted(table).lost() : wanted(table).slow()).add(block.ordinal());
+        if (!prompt.get(block.ordinal())) {
+          (alive.get(block.ordinal()) ? now.slow() : now.lost()).add(block.ordinal());
         }
       }
     }

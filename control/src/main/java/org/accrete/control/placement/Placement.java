@@ -2,7 +2,9 @@ package org.accrete.control.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -155,8 +157,11 @@ public final class Placement {
 
   /** The most partitions that any worker has, which is what a stage waits for. */
   public static double busiestWorker(List<ReplicaSet> placement, List<Member> live) {
-    ReplicaCounts counts = ReplicaCounts.exact(live, placement.size());
-    placement.forEach(replicaSet -> counts.countOwner(replicaSet.owner()));
-    return counts.busiestWorker();
+    Map<NodeId, Integer> owned = new HashMap<>();
+    placement.forEach(replicaSet -> owned.merge(replicaSet.owner(), 1, Integer::sum));
+    return live.stream()
+        .mapToInt(node -> Math.ceilDiv(owned.getOrDefault(node.id(), 0), node.identity().workers()))
+        .max()
+        .orElse(0);
   }
 }

@@ -187,13 +187,6 @@ final class ReplicaCounts {
     return completed;
   }
 
-  double busiestWorker() {
-    return live.values().stream()
-        .mapToDouble(node -> Math.ceilDiv(node.owned, node.member.identity().workers()))
-        .max()
-        .orElse(0);
-  }
-
   /** Another node on the same host is the last resort: it still outlives a killed process. */
   private ReplicaSet withBackup(ReplicaSet replicaSet) {
     Holder owner = holder(replicaSet.owner());

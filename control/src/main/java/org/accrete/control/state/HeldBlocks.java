@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.BitSet;
 import java.util.List;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
@@ -20,6 +21,12 @@ public record HeldBlocks(
 
   public static EntryKey keyOf(long table, NodeId node) {
     return new EntryKey(EntryKind.HELD_BLOCKS, table, node.address());
+  }
+
+  /** Sets the ordinals of all its blocks. */
+  public void markIn(BitSet ordinals) {
+    blocks.forEach(ordinals::set);
+    remade.forEach(ordinals::set);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.control.api.Sickness;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.RetiredTags;
 import org.accrete.core.wire.Tag;
@@ -73,6 +74,11 @@ public record Member(
 
   public static long domains(Stream<Member> members) {
     return members.map(Member::failureDomain).distinct().count();
+  }
+
+  /** Whether it is left to coordinate so many nodes, with next to no rows of its own. */
+  public boolean isSparedAmong(int nodes) {
+    return coordinator && ClusterSize.sparesCoordinator(identity.workers(), nodes);
   }
 
   @Override

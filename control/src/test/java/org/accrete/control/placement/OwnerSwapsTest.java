@@ -20,7 +20,8 @@ class OwnerSwapsTest {
   private static final long SECOND = 1_000_000_000L;
   private static final NodeId SLOW = Members.id(7);
 
-  private final List<Member> members = Members.of(200, 1, 2);
+  // The three coordinators would have only a token share.
+  private final List<Member> members = Members.of(203, 1, 2).subList(3, 203);
   private final List<ReplicaSet> placement = Placement.fresh(1200, members);
   private final NodeSpeeds speeds = new NodeSpeeds();
   private List<WorkerLoad> loads = new ArrayList<>();

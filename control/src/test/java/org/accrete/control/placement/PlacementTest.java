@@ -186,6 +186,19 @@ class PlacementTest {
   }
 
   @Test
+  void amongAHundredNodesSoHasOneWithTwoAndNoOtherNodeGetsMore() {
+    for (int nodes : List.of(99, 100, 200)) {
+      List<Member> members = Members.of(nodes, 1, 2);
+      List<ReplicaSet> placement = fresh(members);
+      NodeId coordinator = Members.id(0);
+      assertEquals(
+          nodes < 100 ? 6 : 1,
+          placement.stream().filter(each -> each.owner().equals(coordinator)).count());
+      assertEquals(3, Placement.busiestWorker(placement, members));
+    }
+  }
+
+  @Test
   void oneReturningNodeIsWorthAnEpochOnlyAmongFew() {
     assertTrue(isWorthAnEpoch(8, 1));
     assertFalse(isWorthAnEpoch(24, 1));

@@ -1,7 +1,7 @@
 package org.accrete.core.env;
 
 /**
- * Everything that depends on how many nodes there are. Behaviour switches at three sizes of cluster
+ * Everything that depends on how many nodes there are. Behaviour switches at a few sizes of cluster
  * and one of host, and three intervals stretch gradually.
  */
 public final class ClusterSize {
@@ -13,6 +13,7 @@ public final class ClusterSize {
 
   private static final int MOST_IN_SMALL_CLUSTER = 8;
   private static final int FEWEST_IN_LARGE_CLUSTER = 20;
+  private static final int FEWEST_IN_HUGE_CLUSTER = 100;
   private static final int FEWEST_ON_CROWDED_HOST = 16;
 
   private ClusterSize() {}
@@ -26,9 +27,14 @@ public final class ClusterSize {
     return nodes <= MOST_IN_SMALL_CLUSTER;
   }
 
-  /** Whether a coordinator with one thread must be spared from stages, in case it leads. */
-  public static boolean leadingTakesACore(int nodes) {
-    return nodes >= FEWEST_IN_LARGE_CLUSTER;
+  /**
+   * Whether a coordinator with so many threads is spared most work, in case it leads. Leading takes
+   * most of a core among dozens of nodes. Among a hundred it takes more, and a commit that queues
+   * behind a load's rows holds up every node.
+   */
+  public static boolean sparesCoordinator(int threads, int nodes) {
+    return threads
+        <= (nodes >= FEWEST_IN_HUGE_CLUSTER ? 2 : nodes >= FEWEST_IN_LARGE_CLUSTER ? 1 : 0);
   }
 
   /** Whether each node has a link to every other, and a packet on each costs real time. */

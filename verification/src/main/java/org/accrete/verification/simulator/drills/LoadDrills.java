@@ -64,6 +64,8 @@ final class LoadDrills {
               "MADE_PART_LOST",
               DrillSettings.slow(6).withCopies(2),
               LoadDrills::ofBothCopiesOfAPart),
+          new Drill(
+              "BRIEF_SILENCE_IN_A_PASS", DrillSettings.slow(6), LoadDrills::throughABriefSilence),
           new Drill("SLOW_NODE_IN_A_PASS", DrillSettings.slow(8), LoadDrills::besideASlowNode));
 
   private LoadDrills() {}
@@ -147,6 +149,22 @@ final class LoadDrills {
     long query = cluster.submitClustered(copying(cluster, SLICED_ROWS, 0), "from");
     cluster.assertAtMost("faults that never came", 2 - struck.size(), 0);
     cluster.assertAtMost("partitions of more than one run", partitionsOfSeveralRuns(cluster), 0);
+    cluster.finish(query);
+  }
+
+  /** The silence is twice the failure timeout, and begins once the load is worth waiting for. */
+  private static void throughABriefSilence(DrillCluster cluster) {
+    long[] epochs = {0};
+    when(
+        cluster,
+        () -> isRunning(cluster) && !made(cluster).isEmpty(),
+        () -> {
+          epochs[0] = cluster.state().epoch().number();
+          cluster.inject(FaultType.PAUSE, cluster.random().pick(cluster.workers()), 3 * SECOND);
+        });
+    long query = cluster.submitClustered(copying(cluster, SLICED_ROWS, 0), "from");
+    cluster.assertAtMost("faults that never came", epochs[0] == 0 ? 1 : 0, 0);
+    cluster.assertAtMost("epochs", cluster.state().epoch().number() - epochs[0], 0);
     cluster.finish(query);
   }
 

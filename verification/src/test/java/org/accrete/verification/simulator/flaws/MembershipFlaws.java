@@ -11,6 +11,13 @@ final class MembershipFlaws {
   static final List<Flaw> ALL =
       List.of(
           new Flaw(
+              "A_LOAD_WAITS_OUT_NO_SILENCE",
+              drill("BRIEF_SILENCE_IN_A_PASS"),
+              edit(
+                  "TakeoverEstimate",
+                  "Math.max(workMillis, loadMillis(beganMillis))",
+                  "0 + workMillis")),
+          new Flaw(
               "OWNER_AND_BACKUP_NEVER_SWAP",
               drill("INSTANT_RESTART"),
               edit("HandoverScheduler", "} else if (!sealing) {", "} else if (false) {")),
