@@ -37,10 +37,18 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   private static final int UNORDERED_VECTORS = 16;
 
+  /** A stamp at a random address costs as much as so many in a row. */
+  private static final int PLACES_PER_LOOKUP = 4;
+
   private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
   private final ScratchBuffers scratch;
   private final BestFirstQueue queue;
+  private final RecentFirings recent;
+
+  /** Facts that were marked for the sweep, and that it need not search for. */
+  private final FactStack listedToSweep;
+
   private int[] taken = new int[0];
   private int takenCount;
   private long pending;
@@ -73,6 +81,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     this.ranking = ranking;
     this.scratch = scratch;
     queue = new BestFirstQueue(scratch.memory, scratch.vectorRows);
+    recent = new RecentFirings(scratch.memory, scratch.vectorRows);
+    listedToSweep = new FactStack(scratch.memory);
   }
 
   /** Gives a new fact its value, or one that is counted a higher count. */
@@ -211,6 +221,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** Stamps have been set from a checkpoint, so the next rewind must go through them all. */
   void noteRestoredStamps() {
     latest = PENDING;
+    recent.forgetUpTo(PENDING);
   }
 
   @Override
@@ -280,16 +291,24 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private void sweep(int limit) {
     int[] listed = scratch.chosen;
     while (takenCount < toSweep && takenCount < limit - limit / 8) {
-      sweptPlaces = sweptPlaces < facts.places() ? sweptPlaces : 0;
-      int places = Math.min(limit - takenCount, facts.places() - sweptPlaces);
       int count =
           facts.restamp(
-              listed, facts.list(sweptPlaces, places, listed), TO_SWEEP, FIRING | FOR_RESTORED);
+              listed, listForSweep(limit - takenCount, listed), TO_SWEEP, FIRING | FOR_RESTORED);
       System.arraycopy(listed, 0, taken, takenCount, count);
       takenCount += count;
-      sweptPlaces += places;
     }
     toSweep -= takenCount;
+  }
+
+  private int listForSweep(int most, int[] listed) {
+    if (!listedToSweep.isEmpty()) {
+      int count = listedToSweep.pop(most, listed);
+      facts.prefetch(listed, count);
+      return count;
+    }
+    int from = sweptPlaces < facts.places() ? sweptPlaces : 0;
+    sweptPlaces = from + Math.min(most, facts.places() - from);
+    return facts.list(from, sweptPlaces - from, listed);
   }
 
   /**
@@ -353,6 +372,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     int mark = takenBySweep ? FOR_RESTORED : 0;
     int stamped = facts.restamp(taken, takenCount, FIRING | mark, generation | mark);
     facts.changed(taken, stamped);
+    recent.add(taken, stamped, generation, facts.places());
     firing -= stamped;
     takenCount = 0;
     latest = Math.max(latest, generation);
@@ -370,7 +390,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     putBack();
     if (budget == 0 || !rewindScansFacts(point)) {
       return budget;
+    } else if (rewoundPlaces == 0 && firing == 0 && recent.hasAllAfter(point)) {
+      return rewindRecent(point, ahead, budget);
     } else if (rewoundPlaces == 0) {
+      listedToSweep.close();
       latest = 0;
       firing = 0;
       queue.close();
@@ -399,7 +422,34 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       left -= places;
     }
     rewoundPlaces = rewoundPlaces < facts.places() ? rewoundPlaces : 0;
+    recent.forgetUpTo(rewoundPlaces == 0 ? latest : PENDING);
     return Math.max(0, left);
+  }
+
+  /** Visits only the facts that fired after the point. The counts are right after each step. */
+  private int rewindRecent(int point, int ahead, int budget) {
+    int[] listed = scratch.chosen;
+    for (int left = budget, count; left > 0; left -= PLACES_PER_LOOKUP * count) {
+      count = recent.takeAfter(point, listed);
+      if (count == 0) {
+        latest = point;
+        return left;
+      }
+      synchronized (facts) {
+        facts.prefetch(listed, count);
+        for (int i = 0; i < count; i++) {
+          int stamp = facts.stamp(listed[i]);
+          int firedIn = stamp & ~FOR_RESTORED;
+          if (firedIn > point && firedIn < FIRING) {
+            undone += rewindFact(listed[i], stamp, ahead) ? 1 : 0;
+            if (facts.stamp(listed[i]) == TO_SWEEP) {
+              listedToSweep.push(listed[i]);
+            }
+          }
+        }
+      }
+    }
+    return 0;
   }
 
   @Override
@@ -471,6 +521,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     int[] underWay = Arrays.stream(taken, 0, takenCount).sorted().toArray();
     queue.close();
     sweptPlaces = 0;
+    listedToSweep.close();
+    recent.forgetUpTo(latest);
     latest = 0;
     for (int fact = 0; fact < facts.places(); fact++) {
       if (facts.stamp(fact) == PENDING) {
@@ -524,5 +576,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   public void close() {
 
     queue.close();
+    recent.close();
+    listedToSweep.close();
   }
 }

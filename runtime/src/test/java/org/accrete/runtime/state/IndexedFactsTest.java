@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -212,6 +213,43 @@ class IndexedFactsTest {
     others.keySet().removeAll(covered.keySet());
 
     assertEquals(Map.of(true, covered, false, others), fireByRestriction(store, 3));
+  }
+
+  @Test
+  void aShortRewindLooksOnlyAtTheFactsThatFiredSince() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    mergeSome(store, 5_000, 1_000);
+    fireAll(store, 1);
+    mergeSome(store, 20, 1_000);
+    Map<List<Long>, Long> covered = fireAll(store, 2);
+    mergeSome(store, 20, 1_000);
+    Map<List<Long>, Long> late = fireAll(store, 3);
+    covered.keySet().removeAll(late.keySet());
+
+    int places = Integer.MAX_VALUE - store.pending().prepareRewind(1, 2, Integer.MAX_VALUE);
+    assertTrue(places < least.size() / 10, places + " places");
+    assertEquals(covered.size() + late.size(), store.pending().rewind(1, 2));
+    assertEquals(Map.of(true, covered, false, late), fireByRestriction(store, 4));
+  }
+
+  @Test
+  void rewindsOfAnyLengthGiveBackJustWhatFiredAfterTheirPoints() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    Map<List<Long>, Integer> firedIn = new HashMap<>();
+    for (int generation = 2; generation < 400; generation += 2) {
+      int current = generation;
+      mergeSome(store, random.nextInt(random.nextInt(10) == 0 ? 400 : 30), 1_000);
+      fireAll(store, current).keySet().forEach(key -> firedIn.put(key, current));
+      int point = Math.max(0, current - random.nextInt(random.nextBoolean() ? 3 : 12));
+      while (store.pending().prepareRewind(point, point + 1, 50) == 0) {
+        assertTrue(store.pending().count() <= least.size());
+      }
+      store.pending().rewind(point, point + 1);
+      Set<List<Long>> expected = new HashSet<>(firedIn.keySet());
+      expected.removeIf(key -> firedIn.getOrDefault(key, 0) <= point);
+      assertEquals(expected, fireAll(store, current + 1).keySet());
+      expected.forEach(key -> firedIn.put(key, current + 1));
+    }
   }
 
   @Test
