@@ -41,8 +41,8 @@ final class BacklogMoves {
   /** Preparing a move takes about as long again as its stall. */
   private static final int COST_PER_STALL = 2;
 
-  /** Some successors may be slow. The others wait for them only so long. */
-  private static final long STRAGGLER_MILLIS = 2_000;
+  /** The slowest owners are the last to be ready. A move that leaves them out gains little. */
+  private static final double LEAST_SHARE_OF_GAIN = 0.75;
 
   private static final long LONGEST_PREPARATION_MILLIS = 20_000;
 
@@ -76,7 +76,8 @@ final class BacklogMoves {
   private List<Candidate> candidates = List.of();
   private long announcedInEpoch;
   private long announcedAtMillis;
-  private long noneReadyAtMillis;
+  private long weighedAtMillis;
+  private int weighedPartitions;
 
   BacklogMoves(
       LeaderContext context,
@@ -172,7 +173,7 @@ final class BacklogMoves {
       workingState.logAfterCommit("preparing to move " + describe(plan));
       announcedInEpoch = state.epoch().number();
       announcedAtMillis = workingState.millis();
-      noneReadyAtMillis = announcedAtMillis;
+      weighedPartitions = 0;
     }
   }
 
@@ -216,16 +217,21 @@ final class BacklogMoves {
             .filter(each -> isReady(each.announced(), lastStage))
             .map(Candidate::before)
             .toList();
-    if (ready.isEmpty() || !areStagesRunning() || backlogAtMillis <= announcedAtMillis) {
-      noneReadyAtMillis = now;
-    } else if (ready.size() == candidates.size() || now - noneReadyAtMillis > STRAGGLER_MILLIS) {
-      noneReadyAtMillis = now;
-      OwnerSwaps.Plan plan = choose(ready);
-      if (isWorthAnEpoch(plan, 1)) {
-        epochs.begin(plan.partitions(), lastStage, () -> swap(plan));
-      } else if (ready.size() == candidates.size()) {
-        callOff();
-      }
+    boolean hasNews = ready.size() != weighedPartitions || backlogAtMillis > weighedAtMillis;
+    if (ready.isEmpty()
+        || !hasNews
+        || backlogAtMillis <= announcedAtMillis
+        || !areStagesRunning()) {
+      return;
+    }
+    weighedAtMillis = now;
+    weighedPartitions = ready.size();
+    OwnerSwaps.Plan plan = choose(ready);
+    OwnerSwaps.Plan whole = choose(candidates.stream().map(Candidate::before).toList());
+    if (!isWorthAnEpoch(whole, 1)) {
+      callOff();
+    } else if (plan.gain() >= LEAST_SHARE_OF_GAIN * whole.gain() && isWorthAnEpoch(plan, 1)) {
+      epochs.begin(plan.partitions(), lastStage, () -> swap(plan));
     }
   }
 

@@ -165,7 +165,7 @@ final class SickNodes implements FailSlowDetector.Listener {
           && rebalancer.canDoWithout(member.id())
           && areBackupsReady(member.id())) {
         workingState.put(member.withSickness(Optional.of(sickness.withRelieved(true))));
-        if (state.view().placement().stream().anyMatch(each -> each.owner().equals(member.id()))) {
+        if (ownsAny(member)) {
           causes.add("node " + member.id() + " gave up its partitions: " + sickness.reason());
         } else {
           rebalancer.eligibleChanged(false);
@@ -195,7 +195,15 @@ final class SickNodes implements FailSlowDetector.Listener {
   public void recovered(Member member) {
     workingState.put(member.withSickness(Optional.empty()));
     workingState.logAfterCommit("node " + member.id() + " is well again");
-    rebalancer.eligibleChanged(true);
+    if (member.isRelieved() || !ownsAny(member)) {
+      rebalancer.eligibleChanged(true);
+    } else {
+      workingState.put(state.epoch().nextReportVersion());
+    }
+  }
+
+  private boolean ownsAny(Member member) {
+    return state.view().placement().stream().anyMatch(each -> each.owner().equals(member.id()));
   }
 
   private boolean anyStageRecovers() {

@@ -2,11 +2,9 @@ package org.accrete.control.placement;
 
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
@@ -23,11 +21,16 @@ public final class NodeSpeeds {
   /** A worker that has work for this share of the time is one that the others may wait for. */
   public static final double BACKLOGGED = 0.6;
 
-  /** Such a node is sick or paused. It says nothing of the next seconds, and is slow to drain. */
+  /** A node that is suddenly this slow is probably paused or sick, and would be slow to drain. */
   private static final double STALLED_SLOWNESS = 7;
 
+  /** If it was this slow before, or stays so for so many looks, it is only slower than most. */
+  private static final double KNOWN_SLOWNESS = 2;
+
+  private static final int LONGEST_STALL_LOOKS = 10;
+
   private static final double LEAST_BUSY = 0.02;
-  private static final int FEWEST_STEPS = 10;
+  private static final int FEWEST_STEPS = 5;
   private static final int FEWEST_LOOKS = 2;
   private static final double RECENT_LOOKS = 2;
   private static final double LASTING_LOOKS = 20;
@@ -72,7 +75,7 @@ public final class NodeSpeeds {
 
   private int noisyLooks;
   private Map<NodeId, Work> lastWork = Map.of();
-  private final Set<NodeId> stalled = new HashSet<>();
+  private final Map<NodeId, Integer> stalledLooks = new HashMap<>();
 
   /** Whether the typical worker has taken enough steps since the last look to judge it by. */
   public boolean hasEnoughNews(List<WorkerLoad> loads) {
@@ -117,11 +120,12 @@ public final class NodeSpeeds {
             .mapToDouble(Work::nanosPerRow)
             .sorted()
             .toArray()[(work.size() - 1) / 2];
-    stalled.clear();
+    stalledLooks.keySet().retainAll(work.keySet());
     DoubleSummaryStatistics changes = new DoubleSummaryStatistics();
     work.forEach((node, done) -> {
       double slowness = done.nanosPerRow() / usual;
-      if (slowness < STALLED_SLOWNESS) {
+      if (slowness < STALLED_SLOWNESS || isKnownToBeSlow(node)) {
+        stalledLooks.remove(node);
         History past = histories.computeIfAbsent(node, _ -> new History());
         double log = StrictMath.log(slowness);
         if (past.looks > 0) {
@@ -129,8 +133,10 @@ public final class NodeSpeeds {
         }
         past.add(log);
       } else if (done.busyShare() >= BACKLOGGED) {
-        stalled.add(node);
+        stalledLooks.merge(node, 1, Integer::sum);
         histories.remove(node);
+      } else {
+        stalledLooks.remove(node);
       }
     });
     if (changes.getCount() > 0) {
@@ -139,14 +145,22 @@ public final class NodeSpeeds {
     return true;
   }
 
+  private boolean isKnownToBeSlow(NodeId node) {
+    History past = histories.get(node);
+    return past == null
+        ? stalledLooks.getOrDefault(node, 0) >= LONGEST_STALL_LOOKS
+        : (past.looks > FEWEST_LOOKS && past.lasting >= StrictMath.log(KNOWN_SLOWNESS))
+            || past.last >= StrictMath.log(STALLED_SLOWNESS);
+  }
+
   /** Whether, at the last look, some node had a backlog and hardly moved. */
   public boolean isAnyStalled() {
-    return !stalled.isEmpty();
+    return !stalledLooks.isEmpty();
   }
 
   /** Whether the last look saw the node work, and not stall. */
   public boolean wasMoving(NodeId node) {
-    return lastWork.containsKey(node) && slowness(node).isPresent();
+    return lastWork.containsKey(node) && slowness(node).orElse(STALLED_SLOWNESS) < STALLED_SLOWNESS;
   }
 
   /** Whether the last look bore out at least half of the forecast that the node is slow. */

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
@@ -23,6 +24,9 @@ import org.accrete.runtime.port.WorkerLoad;
  */
 public final class OwnerSwaps {
   private static final int POWER = 8;
+
+  /** Taking too little from a slow node needs a second move, and taking too much costs little. */
+  private static final double PESSIMISM = 1.25;
 
   /** A node that is less busy than this has time to spare, even once the others are faster. */
   private static final double LEAST_BUSY_GIVER = 0.4;
@@ -48,18 +52,20 @@ public final class OwnerSwaps {
   private static final class Worker {
     final Member node;
     final double slowness;
+    final double feared;
     final double busyShare;
     int partitions;
 
     Worker(Member node, NodeSpeeds speeds, int partitions) {
       this.node = node;
       slowness = speeds.slowness(node.id()).orElseThrow();
+      feared = Math.max(slowness, StrictMath.pow(slowness, PESSIMISM));
       busyShare = speeds.busyShare(node.id());
       this.partitions = partitions;
     }
 
     double time(int more) {
-      return slowness * (partitions + more);
+      return feared * (partitions + more);
     }
 
     double cost(int more) {
@@ -115,9 +121,8 @@ public final class OwnerSwaps {
   }
 
   private Plan choose(List<ReplicaSet> candidates) {
-    double before =
-        byNode.values().stream().flatMap(List::stream).mapToDouble(w -> w.cost(0)).sum();
-    double after = before;
+    double before = expectedTime();
+    double cost = workers().mapToDouble(worker -> worker.cost(0)).sum();
     double busiest = 0;
     Set<Integer> chosen = new TreeSet<>();
     while (true) {
@@ -127,10 +132,10 @@ public final class OwnerSwaps {
               .flatMap(each -> swapOf(each).stream())
               .max(Comparator.comparingDouble(Swap::saving))
               .orElse(null);
-      if (best == null || best.saving() < LEAST_SAVING * after) {
+      if (best == null || best.saving() < LEAST_SAVING * cost) {
         break;
       }
-      after -= best.saving();
+      cost -= best.saving();
       busiest = Math.max(busiest, best.from().busyShare);
       best.from().partitions--;
       best.to().partitions++;
@@ -138,7 +143,19 @@ public final class OwnerSwaps {
     }
     return busiest < NodeSpeeds.BACKLOGGED
         ? new Plan(Set.of(), 0)
-        : new Plan(chosen, busiest * (1 - StrictMath.pow(after / before, 1.0 / POWER)));
+        : new Plan(chosen, busiest * (1 - expectedTime() / before));
+  }
+
+  private double expectedTime() {
+    double sum =
+        workers()
+            .mapToDouble(worker -> StrictMath.pow(worker.slowness * worker.partitions, POWER))
+            .sum();
+    return StrictMath.pow(sum, 1.0 / POWER);
+  }
+
+  private Stream<Worker> workers() {
+    return byNode.values().stream().flatMap(List::stream);
   }
 
   /** A healthy node keeps a partition, or it would never show that it had become faster. */

@@ -1,6 +1,7 @@
 package org.accrete.control.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -70,6 +71,13 @@ class OwnerSwapsTest {
     assertTrue(speeds.isAnyStalled());
     pass(1, Map.of(), 1);
     assertEquals(Set.of(), plan().partitions());
+  }
+
+  @Test
+  void aNodeThatStaysVerySlowIsHelpedAfterAll() {
+    pass(13, Map.of(SLOW, 8.0), 1);
+    assertFalse(speeds.isAnyStalled());
+    assertEquals(5, plan().partitions().size());
   }
 
   /** The slowest node is busy for that share of the time, and all do the same rows. */
