@@ -76,6 +76,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [failure detection](decisions/failure-detection.md) | Noticing a lost node without blaming a healthy one |
 | [resumed links](decisions/resumed-links.md) | Numbered frames and receipts, so that a broken connection costs no epoch |
 | [lookups round silent nodes](decisions/lookups-round-silent-nodes.md) | Placing, writing and reading small answers without waiting for an eviction |
+| [moves by backlog](decisions/moves-by-backlog.md) | Moving partitions from slow machines in mid-stage, and draining first |
 | [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
 | [sick nodes](decisions/sick-nodes.md) | Finding slow and hung processors, disks and links by speed tests |
 | [the status without a quorum](decisions/status-without-a-quorum.md) | Naming missing nodes and lost data promptly |
