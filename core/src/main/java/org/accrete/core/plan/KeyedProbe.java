@@ -27,6 +27,7 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
         switch (store.merge()) {
           case MIN, MAX, FIRST -> store.types().size() - 1;
           case SET -> store.types().size();
+          case COUNTDOWN -> store.countdown().orElseThrow().groupColumns();
           default -> 0;
         };
     if (keyWidth == 0
@@ -40,6 +41,7 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
         .flatMap(pipeline -> localProbes(plan, pipeline))
         .filter(probe -> probe.storeColumns().stream().sorted().toList().equals(key))
         .filter(probe -> !(probe.table().route() instanceof Route.Everywhere))
+        .filter(probe -> store.countdown().isEmpty() || scansInto(plan, probe.table(), number))
         .max(Comparator.comparingLong(probe -> probe.table().statistics().rows()));
   }
 
@@ -48,7 +50,8 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
    * firing was: it reads the index in order, and sends nothing but finished rows.
    */
   public static boolean allowsSweep(StagePlan plan, int store) {
-    return of(plan, store).isPresent()
+    return plan.stores().get(store).countdown().isEmpty()
+        && of(plan, store).isPresent()
         && firedBy(plan, store)
             .flatMap(pipeline -> pipeline.steps().stream())
             .noneMatch(step ->
@@ -63,6 +66,18 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
     return step instanceof Step.Probe probe
         && probe.table() == table.id()
         && columnsOf(probe.key(), source).equals(storeColumns);
+  }
+
+  /**
+   * A countdown takes room for all of the index's keys at once, so they should all be its groups.
+   */
+  private static boolean scansInto(StagePlan plan, Table table, int store) {
+    return plan.pipelines().stream()
+        .anyMatch(each ->
+            each.source() instanceof Source.Scan scan
+                && scan.table() == table.id()
+                && each.steps().getLast() instanceof Step.Emit emit
+                && emit.store() == store);
   }
 
   private static Stream<Pipeline> firedBy(StagePlan plan, int store) {

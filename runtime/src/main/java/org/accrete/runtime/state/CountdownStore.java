@@ -32,10 +32,6 @@ final class CountdownStore extends SuffixStore implements FactSource {
   private final ScratchBuffers scratch;
   private final int kindColumn;
 
-  /** After a group's key come the rows that it still lacks, and its state. */
-  private final int lackingColumn;
-
-  private final int stateColumn;
   private final Rows log;
 
   /**
@@ -43,8 +39,11 @@ final class CountdownStore extends SuffixStore implements FactSource {
    */
   private final NativeArray older;
 
-  private final Rows groups;
-  private final RowHashIndex groupIndex;
+  private final GroupNumbers numbers;
+
+  /** For each group, the rows that it still lacks, and then its state. */
+  private final NativeArray groups;
+
   private final Rows results;
   private final SequentialPending cursor = new SequentialPending(this);
   private final RowSet longChains;
@@ -53,17 +52,17 @@ final class CountdownStore extends SuffixStore implements FactSource {
   private int[] found = {};
   private int waitingGroups;
 
-  CountdownStore(List<Type> types, Countdown countdown, ScratchBuffers scratch) {
+  CountdownStore(
+      List<Type> types, Countdown countdown, Optional<IndexKeys> index, ScratchBuffers scratch) {
     super(types, scratch);
     this.countdown = countdown;
     this.scratch = scratch;
     kindColumn = types.size() - 1;
-    lackingColumn = countdown.groupColumns();
-    stateColumn = lackingColumn + 1;
+
     log = new Rows(scratch.factMemory, types.size());
     older = new NativeArray(scratch.factMemory);
-    groups = new Rows(scratch.factMemory, stateColumn + 1);
-    groupIndex = new RowHashIndex(groups, countdown.groupColumns(), scratch);
+    numbers = new GroupNumbers(countdown.groupColumns(), index, scratch);
+    groups = new NativeArray(scratch.factMemory);
     results = new Rows(scratch.factMemory, countdown.groupColumns() + 2);
     longChains = new RowSet(types.size(), scratch);
     values = new RowSet(1 + countdown.valueColumns(), scratch);
@@ -73,20 +72,35 @@ final class CountdownStore extends SuffixStore implements FactSource {
   @Override
   public void merge(long[][] columns, int count) {
     found = found.length < count ? new int[scratch.vectorRows] : found;
-    int added = groupIndex.findOrAdd(columns, count, found);
-    for (int group = groups.size() - added; group < groups.size(); group++) {
-      groups.set(group, lackingColumn, 0);
-      groups.set(group, stateColumn, 0);
-    }
+    numbers.find(columns, count, found);
+    groups.reserve(2 * numbers.limit());
     older.reserveInts(log.size() + count);
+    prefetch(count);
     for (int i = 0; i < count; i++) {
       merge(found[i], columns, i);
     }
   }
 
+  /** Overlaps the cache misses of the groups, and then those of their newest rows. */
+  private void prefetch(int count) {
+    int[] places = scratch.chosen;
+    long[] states = scratch.values;
+    for (int i = 0; i < count; i++) {
+      places[i] = 2 * found[i] + 1;
+    }
+    groups.gather(places, count, states);
+    int chains = 0;
+    for (int i = 0; i < count; i++) {
+      places[chains] = newest(states[i]);
+      chains += ~places[chains] >>> 31;
+    }
+    log.gather(kindColumn, places, chains, states);
+    older.gatherInts(places, chains, scratch.rows);
+  }
+
   private void merge(int group, long[][] columns, int i) {
-    long lacking = groups.get(group, lackingColumn);
-    long state = groups.get(group, stateColumn);
+    long lacking = groups.get(2 * group);
+    long state = groups.get(2 * group + 1);
     long kind = columns[kindColumn][i];
     boolean isOnlyAnnouncement = kind >= 0 && countdown.announcements() == 1;
     if (isOnlyAnnouncement
@@ -102,7 +116,7 @@ final class CountdownStore extends SuffixStore implements FactSource {
       boolean hasValue = kind == Countdown.MATCH && isNewValue(group, columns, i);
       older.setInt(row, hasValue ? (int) state : ~(int) state);
       state += row + 1L - (int) state + (length(state) < SHORT_CHAIN ? ONE_LINK : 0);
-      if (length(state) == SHORT_CHAIN && length(groups.get(group, stateColumn)) < SHORT_CHAIN) {
+      if (length(state) == SHORT_CHAIN && length(groups.get(2 * group + 1)) < SHORT_CHAIN) {
         hashChain(state);
       }
     }
@@ -111,8 +125,8 @@ final class CountdownStore extends SuffixStore implements FactSource {
       state += ONE_ANNOUNCEMENT;
     }
     lacking += Math.max(kind, -1);
-    groups.set(group, lackingColumn, lacking);
-    groups.set(group, stateColumn, state);
+    groups.set(2 * group, lacking);
+    groups.set(2 * group + 1, state);
     if (lacking == 0 && isAnnounced(state)) {
       finish(state, columns, i);
     }
@@ -230,7 +244,7 @@ final class CountdownStore extends SuffixStore implements FactSource {
     log.close();
     older.close();
     groups.close();
-    groupIndex.close();
+    numbers.close();
     results.close();
     longChains.close();
     values.close();

@@ -38,7 +38,7 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
   static StoreState of(
       Store store, boolean fires, Optional<IndexKeys> index, ScratchBuffers scratch) {
     if (store.countdown().isPresent()) {
-      return new CountdownStore(store.types(), store.countdown().get(), scratch);
+      return new CountdownStore(store.types(), store.countdown().get(), index, scratch);
     } else if (index.isPresent()) {
       return store.merge() == Store.Merge.SET
           ? new KeySetStore(store.types(), index.get(), scratch)

@@ -218,7 +218,10 @@ class StoreRecoveryTest {
       List<Type> types = Collections.nCopies(width, Type.NUMBER);
       if (merge == Merge.COUNTDOWN) {
         return new CountdownStore(
-            types, new Countdown(1, 1, Countdown.Function.SUM, false, 0, 1, 0), scratch);
+            types,
+            new Countdown(1, 1, Countdown.Function.SUM, false, 0, 1, 0),
+            Optional.empty(),
+            scratch);
       }
       return merge == Merge.FIRST
           ? new FirstValueStore(
