@@ -15,7 +15,17 @@ On 200 machines, shortest paths waited for one machine that had lost 46% of its 
 The aim was 1.15 of the ideal. Whole partitions stand in the way: on six nodes some workers go from five to six, which is 1.07 of the ideal by itself. The rest is the 10 s from the first backlog to the move.
 Among 200, the workers that take a partition go from three to four. **Noise still costs 2.2 times,** and the machines still wait for half of the time. Other machines have become slow by the time that a move is made.
 
-The simulator overstates a move's stall, at 1.3 to 4.8 s, since one of its steps takes 72 ms at full speed. On four real processes, one of them stopped for two thirds of the time, four moves stalled the stage for 0.2 to 0.5 s.
+The simulator overstates a move's stall, at 1.3 to 4.8 s, since one of its steps takes 72 ms at full speed. On four real processes, one of them stopped for two thirds of the time, five moves stalled the stage for 0.2 to 0.6 s.
+
+**On those real processes the old build did better.** They had one core and one worker each, only the first compiler, and 40 million rows. These are single runs, and the builds differ in more than this work.
+
+| shortest paths, s | calm | one node stopped for two thirds of the time | one killed after 5 s |
+| --- | --- | --- | --- |
+| `4890e88f` | 13.7 | 22.3 | not run |
+| with moves | 15.2 | 28.6 | 23.4 |
+
+The slow node tested at under a quarter of the speed, so the old build relieved it after about 5 s, which is cheap on four nodes. The new one moved four of its six partitions after 10 s, of which 3 went on a preparation that was called off.
+The node then still owned two partitions and backed ten. We did not trace which of those cost the rest. Moves are meant for nodes that are never called sick, and for clusters where a relief costs 10 s, and neither was run on real processes.
 
 ## What a worker's backlog is
 
@@ -50,7 +60,7 @@ A move is sound without the pause, so it waits 3 s at most. In `A_THIRD_OF_THE_S
 ## Slow processors are no reason for a relief
 
 Every epoch in the noisy runs before this work came from a node that tested four or five times slower: its relief, an election if it led, or its return. Such a node is still named at once, but keeps its copies and its lead for 45 s.
-The runs above have no epoch but planned moves. The speed test exaggerates on a node with a backlog, since it competes with it: a process at a third tested at 11 to 15%. So the waves' figure counts too.
+The noisy runs above have no epoch but planned moves. The speed test exaggerates on a node with a backlog, since it competes with it: a process at a third tested at 11 to 15%. So the waves' figure counts too.
 
 ## A rewind without a scan
 
