@@ -1,8 +1,8 @@
 package org.accrete.runtime.progress.termination;
 
 /**
- * What one wave saw of some workers. Each sends whatever it has buffered before it answers, so all
- * unfinished work shows either as a worker that is not idle or as a batch not yet received.
+ * What one wave saw of some workers. Each puts all its buffered rows in batches before it answers,
+ * so all unfinished work shows either as a worker that is not idle or as a batch not yet received.
  *
  * @param idle nothing is pending or half fired
  * @param all every batch of the epoch

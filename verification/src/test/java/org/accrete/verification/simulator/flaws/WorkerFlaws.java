@@ -36,6 +36,13 @@ final class WorkerFlaws {
                   "new WorkerActivity(pending() == 0,",
                   "new WorkerActivity(pending() == 0 && outbox.rowsSinceFlush() == 0,")),
           new Flaw(
+              "A_WAVE_OVERLOOKS_HELD_ROWS",
+              transcript("generation-with-a-row-held-back"),
+              edit(
+                  "EpochEvaluation",
+                  "outbox.pack(); updateReplayProgress();",
+                  "updateReplayProgress();")),
+          new Flaw(
               "OLD_EPOCHS_MESSAGES_COUNTED",
               drill("LATE_BATCHES"),
               edit(
