@@ -27,6 +27,9 @@ class OwnerSwapsTest {
   private final NodeSpeeds speeds = new NodeSpeeds();
   private List<WorkerLoad> loads = new ArrayList<>();
 
+  /** The nodes whose steps have other than a hundred rows. */
+  private Map<NodeId, Integer> rows = Map.of();
+
   OwnerSwapsTest() {
     for (Member member : members) {
       List<Integer> owned = ownedBy(member.id());
@@ -80,28 +83,53 @@ class OwnerSwapsTest {
     assertEquals(5, plan().partitions().size());
   }
 
-  /** The slowest node is busy for that share of the time, and all do the same rows. */
+  @Test
+  void theSlowestNodeKeepsAPartition() {
+    pass(3, Map.of(SLOW, 6.5), 1);
+    assertEquals(5, plan().partitions().size());
+  }
+
+  @Test
+  void aNodeIsNotBlamedForHavingMoreWork() {
+    rows = Map.of(SLOW, 500);
+    pass(10, Map.of(SLOW, 5.0), 1);
+    assertEquals(1, speeds.slowness(SLOW).orElseThrow(), 0.01);
+    assertEquals(Set.of(), plan().partitions());
+  }
+
+  @Test
+  void aFewStepsTeachNothing() {
+    for (int steps = 1; steps <= 5; steps++) {
+      loads = afterASecond(Map.of(SLOW, 3.0), 1);
+      assertEquals(steps == 5, speeds.hasEnoughNews(loads));
+    }
+  }
+
   private void pass(int seconds, Map<NodeId, Double> slowness, double busyShare) {
-    double slowest = slowness.values().stream().reduce(1.0, Math::max);
     for (int second = 0; second < seconds; second++) {
-      loads =
-          loads.stream()
-              .map(last -> {
-                NodeId node = placement.get(last.partitions().getFirst()).owner();
-                long busy =
-                    (long) (SECOND * busyShare * slowness.getOrDefault(node, 1.0) / slowest);
-                return new WorkerLoad(
-                    1,
-                    last.partitions(),
-                    last.atNanos() + SECOND,
-                    last.busyNanos() + busy,
-                    last.rowNanos() + 100 * busy,
-                    last.squaredRows() + 100 * 100,
-                    last.steps() + 1);
-              })
-              .toList();
+      loads = afterASecond(slowness, busyShare);
       speeds.look(loads, placement);
     }
+  }
+
+  /** Each worker takes one step. The slowest node is busy for that share of the time. */
+  private List<WorkerLoad> afterASecond(Map<NodeId, Double> slowness, double busyShare) {
+    double slowest = slowness.values().stream().reduce(1.0, Math::max);
+    return loads.stream()
+        .map(last -> {
+          NodeId node = placement.get(last.partitions().getFirst()).owner();
+          long busy = (long) (SECOND * busyShare * slowness.getOrDefault(node, 1.0) / slowest);
+          long stepRows = rows.getOrDefault(node, 100);
+          return new WorkerLoad(
+              1,
+              last.partitions(),
+              last.atNanos() + SECOND,
+              last.busyNanos() + busy,
+              last.rowNanos() + stepRows * busy,
+              last.squaredRows() + stepRows * stepRows,
+              last.steps() + 1);
+        })
+        .toList();
   }
 
   private OwnerSwaps.Plan plan() {

@@ -144,6 +144,7 @@ class ResumedLinkTest {
     expect(sender, send(receiver, sender, 1));
     expect(receiver, send(sender, receiver, 1));
     await(() -> !receiver.transport.prepareLink(sender.id));
+    assertNothingElse(receiver, sender);
   }
 
   @Test
