@@ -75,10 +75,10 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsWhenStagesRunAsTasks() {
-    Map<String, Long> counters = run(20, RandomScenario::withTasks);
-    assertAtLeast(30, counters, "queries complete");
-    assertAtLeast(120, counters, "stages run as tasks");
-    assertAtLeast(10, counters, "recoveries");
+    Map<String, Long> counters = run(40, RandomScenario::withTasks);
+    assertAtLeast(80, counters, "queries complete");
+    assertAtLeast(300, counters, "stages run as tasks");
+    assertAtLeast(30, counters, "recoveries");
   }
 
   @Test

@@ -111,8 +111,9 @@ final class StandInDrills {
 
     List<Part> answer = answerOf(cluster, query);
     requireAtLeast("hosts", 2, answer, cluster.copies()::hosts, cluster);
+    long homeBy = cluster.timeline().now() + 30 * SECOND;
     cluster.finish(query);
-    cluster.advance(30 * SECOND);
+    cluster.advance(homeBy - cluster.timeline().now());
     cluster.finish(query);
     requireAllHome(cluster, answer);
   }
