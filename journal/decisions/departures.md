@@ -22,7 +22,7 @@ So it was the links that gathered. They joined frames into packets, but each fra
 
 ## On 64 machines
 
-The deep forest with 9.6 billion edges, seed 6107, on machines of two cores, with TLS. These are single runs on one warm cluster, a minute apart, and every answer was exact. The switches are in the commit before the one that built this.
+The deep forest with 9.6 billion edges, seed 6107, on machines of two cores, with TLS. These are single runs on one warm cluster, a minute apart, and every answer was exact. The switches are in `2385fcd5`.
 "As before" is this build with the old rules switched on. Packets and megabytes are the mean machine's, in the recursion alone.
 
 | shortest paths | recursion, s | whole query, s | thousand packets | MB | sending, % |
@@ -45,6 +45,8 @@ We did not time the shared frames, the riding credit and the rarer waves each by
 The flood's frames became large enough to skip the relay. **Its time hardly fell,** because two slow machines had no idle time in it, while the mean machine idled for 43%. Only moving their work can gain that.
 
 Lineage took 70 s with no rests on links, and 64 s with them, but the first had two epochs. Its sets are relayed as bytes, and their two recursions sent 54,000 packets against 25,000. So those frames keep their rests.
+
+[On 200 machines](../runs/200-machines-with-tasks.md) each machine then sent 220,000 packets in shortest paths, where it had sent 820,000.
 
 ## Wrong guesses
 
