@@ -90,7 +90,7 @@ class WithoutClusterTest {
           a(x) :- a(x) a(x).         | bad.dl:3:14
           a("one").                  | bad.dl:3:3
           a(y) :- a(x), x > 0.       | bad.dl:3:3
-          a(x) :- a(x), !a(x + 1).   | bad.dl:3:1
+          a(x) :- a(x), !a(x).       | bad.dl:3:1
           m(x, d) :- m(x, d), d > 5. | bad.dl:3:2
           """)
   void aBadProgramIsShownWithACaret(String rule, String place) throws Exception {
