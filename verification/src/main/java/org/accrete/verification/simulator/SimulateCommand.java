@@ -51,6 +51,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--wide", description = "Awkward graphs, long stages, shared views and spills.")
   private boolean wide;
 
+  @Option(names = "--grouped", description = "With --wide, always flood the graph of cells too.")
+  private boolean grouped;
+
   @Option(
       names = "--drill",
       converter = DrillByName.class,
@@ -89,7 +92,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private Scenario scenario(long number) {
     if (wide) {
-      return new WideScenario(number);
+      return new WideScenario(number, grouped);
     } else if (tasks) {
       return new RandomScenario(number, Mode.TASKS, nodes);
     }

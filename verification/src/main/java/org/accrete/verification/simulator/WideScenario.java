@@ -17,8 +17,10 @@ import org.accrete.verification.programs.SeededRandom;
  * flooded or eliminated, in stages that are old enough for checkpoints, on nodes that differ in
  * memory. Several queries share its views, while those are dropped, edges are appended, spills are
  * damaged and nodes are killed.
+ *
+ * @param groupsCells whether floods always go on to the graph of cells, as on the largest clusters
  */
-public record WideScenario(long seed) implements Scenario {
+public record WideScenario(long seed, boolean groupsCells) implements Scenario {
   /** The planner is told of up to this much memory for each vertex. */
   private static final int BYTES_PER_VERTEX = 128;
 
@@ -34,9 +36,13 @@ public record WideScenario(long seed) implements Scenario {
     DAMAGE_SPILLS
   }
 
+  public WideScenario(long seed) {
+    this(seed, false);
+  }
+
   @Override
   public String arguments() {
-    return "--wide --seed " + seed;
+    return (groupsCells ? "--wide --grouped" : "--wide") + " --seed " + seed;
   }
 
   @Override
@@ -56,7 +62,9 @@ public record WideScenario(long seed) implements Scenario {
     long budgetBytes = random.logUniform(1, 10_000);
     return DrillCluster.play(
         this,
-        seed % 6 == 0 ? settings.withoutFloods() : settings,
+        groupsCells
+            ? settings.withGroupedCells()
+            : seed % 6 == 0 ? settings.withoutFloods() : settings,
         cluster -> small.forEach(node -> cluster.spillAt(cluster.nodes().get(node), budgetBytes)),
         cluster -> new Script(cluster, graph, small).play(isLong()));
   }

@@ -56,14 +56,14 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsOnAwkwardGraphsWithSharedViewsAndSpills() {
-    Map<String, Long> counters = run(60, WideScenario::new);
-    assertAtLeast(90, counters, "queries complete");
-    assertAtLeast(100, counters, "floods of cells");
-    assertAtLeast(20, counters, "recoveries in floods");
-    assertAtLeast(20, counters, "recoveries in stages that unite links");
-    assertAtLeast(30, counters, "drops of views");
-    assertAtLeast(20, counters, "appends beside a query");
-    assertAtLeast(20, counters, "spilled blocks damaged");
+    Map<String, Long> counters = run(72, seed -> new WideScenario(seed, seed > 60));
+    assertAtLeast(108, counters, "queries complete");
+    assertAtLeast(120, counters, "floods of cells");
+    assertAtLeast(24, counters, "recoveries in floods");
+    assertAtLeast(24, counters, "recoveries in stages that unite links");
+    assertAtLeast(36, counters, "drops of views");
+    assertAtLeast(24, counters, "appends beside a query");
+    assertAtLeast(24, counters, "spilled blocks damaged");
   }
 
   @Test
