@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
+import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
@@ -116,8 +117,15 @@ final class FiringDrills {
         .decl found(id: number) .output found
         found(i / 600) :- job(i, n), k = range(0, n), k * k = i.
         """;
-    crashAfter(
-        cluster, withAnswer(text, Map.of(), "found", 1), cluster.random().between(20, 45) / 100.0);
+    QueryReport crashed =
+        crashAfter(
+            cluster,
+            withAnswer(text, Map.of(), "found", 1),
+            cluster.random().between(20, 45) / 100.0);
+    cluster.assertAtMost(
+        "crashes that needed no recovery", crashed.recoveries().isEmpty() ? 1 : 0, 0);
+    // A slow vector that is not given up costs twice as much or more, but seldom a whole minute.
+    cluster.assertAtMost("seconds lost", CrashDrills.mostLost(crashed), 20);
   }
 
   /**
@@ -281,13 +289,14 @@ final class FiringDrills {
     crashAfter(cluster, job, 0.45);
   }
 
-  private static void crashAfter(DrillCluster cluster, Example job, double fraction) {
+  private static QueryReport crashAfter(DrillCluster cluster, Example job, double fraction) {
     double undisturbed = cluster.finish(cluster.submit(job)).seconds();
     long query = cluster.submit(job);
     cluster.advance((long) (fraction * undisturbed * SECOND));
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
-    cluster.assertAtMost(
-        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+    QueryReport crashed = cluster.finish(query);
+    cluster.assertAtMost("seconds that the crash cost", crashed.seconds() - undisturbed, MINUTE);
+    return crashed;
   }
 
   /** Each node in turn is killed late in a run of its own, until one's crash costs too much. */
