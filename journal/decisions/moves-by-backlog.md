@@ -73,3 +73,18 @@ A short rewind, and its sweep, visit only those. `IndexedFactsTest` counts under
 - Checkpoints begin as late as before, and a lost node's partitions still go to its backups, one each.
 - A slow link or disk is still relieved in an epoch that does not drain.
 - A partition that has moved counts as restored for the rest of its stage, so later sweeps send to it too.
+
+## What the drills found once all changes had met
+
+[On 200 machines](../runs/200-machines-with-tasks.md) a move that saved 13% only just paid for itself. In `REPEATED_PAUSES`, such moves after a relief made seed 2 take 62 s, against 54 s without them.
+So we tried a least gain of 15% in place of 6%, and took it back: in `RUNS_MISSING_FROM_A_CHECKPOINT` a crash then cost 71 s. A swap had been made just before the lost node's partitions returned, and probably left them uneven, with no later move to mend that.
+
+Three older weaknesses also came out, when other changes had moved the schedules.
+
+| drill and seed | cause | remedy | seconds before, after, allowed |
+| --- | --- | --- | --- |
+| `SLOW_LINK`, 4 | A bystander was tested against the sick link, which made a healthy peer seem slow. That rate cleared the sick node, and stood as the baseline for 20 s. | No bystander is tested against a peer that is failing, and a far lower rate does not replace the baseline. | 79.5, 56.8, 62.4 |
+| `REPEATED_PAUSES`, 3 | A node that ran for half a second between two pauses of five was waited for both times. | One that has hardly run gets no grace. | 66.5, 59.6, 65.2 |
+| `REPEATED_PAUSES`, 36 | A node came back between two pauses of eight seconds, which cost two more epochs. | After a long pause it stays out as long again. | 63.0, 58.2, 62.5 |
+
+We first blamed the 45 s for which a slow node keeps its copies, and then the frames that workers share. Switching either off changed none of these runs.

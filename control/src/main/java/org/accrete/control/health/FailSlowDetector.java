@@ -212,8 +212,9 @@ public final class FailSlowDetector {
   }
 
   /**
-   * Of those who wait for a peer that seems slower still, one is tested at a time. A recovery makes
-   * backlogs of its own. But a slow link can also hold it up, so the likeliest one is still tested.
+   * Of those who wait for a peer that seems slower still, one is tested at a time, and none while
+   * that peer fails its own tests, which theirs would spoil. A recovery makes backlogs of its own.
+   * But a slow link can also hold it up, so the likeliest one is still tested.
    */
   private boolean mayTestLink(NodeId node, Map<NodeId, Double> slowdowns, long now) {
     double slowdown = slowdowns.getOrDefault(node, 0.0);
@@ -223,7 +224,7 @@ public final class FailSlowDetector {
     NodeId peer = worstPeers.get(node);
     return peer == null
         || slowdown >= slowdowns.getOrDefault(peer, 0.0)
-        || partners.take(peer, node, now);
+        || (!isFailing(peer) && partners.take(peer, node, now));
   }
 
   private long waited(Subject subject, long now) {
@@ -329,7 +330,8 @@ public final class FailSlowDetector {
       NodeId partner = round.orElseThrow().partner();
       round = Optional.empty();
       ofPeers
-          .filter(rate -> rate > 0)
+          // Peers seem slow too if they were tested against a sick link.
+          .filter(rate -> SICK_SLOWDOWN * rate > baseline(now).orElse(0.0))
           .ifPresent(rate -> baselines.put(subject.resource(), new Baseline(rate, now)));
       ofPeers
           .or(() -> baseline(now))

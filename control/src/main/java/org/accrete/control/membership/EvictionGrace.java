@@ -14,6 +14,8 @@ final class EvictionGrace {
 
   private static final long FORGIVEN_AFTER_NANOS = 30_000_000_000L;
 
+  private static final int SILENCE_PER_RUN = 5;
+
   private record Waited(long nanos, long untilNanos) {}
 
   private final ToLongBiFunction<NodeId, Long> takeoverNanos;
@@ -25,12 +27,19 @@ final class EvictionGrace {
   }
 
   boolean covers(NodeId node, long silentNanos, long now) {
-    return silentNanos + recentNanos(node, now) < takeoverNanos.applyAsLong(node, silentNanos);
+    return !hardlyRan(node, now - silentNanos)
+        && silentNanos + recentNanos(node, now) < takeoverNanos.applyAsLong(node, silentNanos);
   }
 
   /** The node has answered after a silence that its grace covered. */
   void returned(NodeId node, long silentNanos, long now) {
     waited.put(node, new Waited(recentNanos(node, now) + silentNanos, now));
+  }
+
+  /** Whether it ran so briefly since its last silence that it would get little done anyway. */
+  private boolean hardlyRan(NodeId node, long silentSinceNanos) {
+    Waited last = waited.get(node);
+    return last != null && silentSinceNanos - last.untilNanos() < last.nanos() / SILENCE_PER_RUN;
   }
 
   private long recentNanos(NodeId node, long now) {

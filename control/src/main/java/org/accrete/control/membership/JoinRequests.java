@@ -9,7 +9,6 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Nodes that ask to join. One is ready when it has answered a probe, so that a node cut off one way
@@ -23,22 +22,33 @@ final class JoinRequests {
   /** A dispute will most likely start again, so it counts as this many evictions. */
   private static final int STRIKES_FOR_DISPUTE = 4;
 
+  /**
+   * A process that was waited for so many failure timeouts in vain stays out as long again. If it
+   * is about to pause once more, its return would cost two epochs.
+   */
+  private static final double TIMEOUTS_IN_A_LONG_PAUSE = 10 / 3.0;
+
   private record Joiner(NodeIdentity identity, long answeredAtMillis) {}
 
-  private record Eviction(int strikes, long atMillis, long silentNanos) {
-    long waitMillis() {
-      return strikes <= 1 ? 0 : Math.min(LONGEST_WAIT_MILLIS, 250L << Math.min(strikes, 10));
+  private record Eviction(int strikes, long atMillis, long silentNanos, long incarnation) {
+    long waitMillis(NodeIdentity joiner, long longPauseMillis) {
+      long backOff = strikes <= 1 ? 0 : 250L << Math.min(strikes, 10);
+      long silentMillis = silentNanos / 1_000_000;
+      boolean pausedLong = joiner.incarnation() == incarnation && silentMillis >= longPauseMillis;
+      return Math.min(LONGEST_WAIT_MILLIS, Math.max(backOff, pausedLong ? silentMillis : 0));
     }
   }
 
   private final ControlSender sender;
   private final long answerLastsMillis;
+  private final long longPauseMillis;
   private final Map<NodeId, NodeIdentity> requested = new TreeMap<>();
   private final Map<NodeId, Joiner> answered = new TreeMap<>();
   private final Map<NodeId, Eviction> evictions = new TreeMap<>();
 
   JoinRequests(ControlSender sender, HeartbeatSettings timings) {
     this.sender = sender;
+    longPauseMillis = Math.round(TIMEOUTS_IN_A_LONG_PAUSE * (double) timings.silenceNanos() / 1e6);
     this.answerLastsMillis =
         Math.max(ANSWER_LASTS_AT_LEAST_MILLIS, 2 * timings.joinRequestNanos() / 1_000_000);
   }
@@ -55,12 +65,13 @@ final class JoinRequests {
     }
   }
 
-  void evicted(FailureDetector.Failure failure, long nowMillis) {
+  void evicted(FailureDetector.Failure failure, long incarnation, long nowMillis) {
     Eviction last = evictions.get(failure.node());
     int earlier =
         last == null || nowMillis - last.atMillis > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes;
     int strikes = Math.max(earlier + 1, failure.disputed() ? STRIKES_FOR_DISPUTE : 1);
-    evictions.put(failure.node(), new Eviction(strikes, nowMillis, failure.agoNanos()));
+    evictions.put(
+        failure.node(), new Eviction(strikes, nowMillis, failure.agoNanos(), incarnation));
   }
 
   /**
@@ -88,7 +99,7 @@ final class JoinRequests {
     List<NodeIdentity> ready =
         answered.values().stream()
             .map(Joiner::identity)
-            .filter(node -> hasWaited(evictions.get(node.id()), nowMillis))
+            .filter(node -> hasWaited(node, nowMillis))
             .toList();
     for (NodeIdentity node : ready) {
       answered.remove(node.id());
@@ -97,7 +108,8 @@ final class JoinRequests {
     return ready;
   }
 
-  private static boolean hasWaited(@Nullable Eviction last, long nowMillis) {
-    return last == null || nowMillis - last.atMillis >= last.waitMillis();
+  private boolean hasWaited(NodeIdentity joiner, long nowMillis) {
+    Eviction last = evictions.get(joiner.id());
+    return last == null || nowMillis - last.atMillis >= last.waitMillis(joiner, longPauseMillis);
   }
 }

@@ -443,7 +443,7 @@ public final class MembershipManager {
     detector.forget(failure.node());
 
     replicaTracker.forget(failure.node());
-    joinRequests.evicted(failure, workingState.millis());
+    joinRequests.evicted(failure, member.identity().incarnation(), workingState.millis());
     fault(failure.cause(), workingState.millis() - failure.agoNanos() / 1_000_000);
   }
 

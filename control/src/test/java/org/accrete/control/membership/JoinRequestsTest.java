@@ -35,8 +35,22 @@ class JoinRequestsTest {
     assertEquals(0, waitAfterEviction(now + 600_000));
   }
 
+  @Test
+  void onlyTheProcessThatPausedForLongStaysOutAsLongAgain() {
+    assertEquals(0, waitAfterEviction(0, 2, node.incarnation()));
+    assertEquals(6_000, waitAfterEviction(600_000, 6, node.incarnation()));
+    assertEquals(0, waitAfterEviction(1_200_000, 6, node.incarnation() - 1));
+  }
+
   private long waitAfterEviction(long evictedAt) {
-    joinRequests.evicted(new FailureDetector.Failure(node.id(), "flapped", 0, false), evictedAt);
+    return waitAfterEviction(evictedAt, 0, node.incarnation());
+  }
+
+  private long waitAfterEviction(long evictedAt, long silentSeconds, long incarnation) {
+    joinRequests.evicted(
+        FailureDetector.Failure.silent(node.id(), silentSeconds * 1_000_000_000),
+        incarnation,
+        evictedAt);
     for (long now = evictedAt; ; now += 100) {
       joinRequests.request(node);
       joinRequests.probeAnswered(node.id(), node.incarnation(), now);
