@@ -131,7 +131,7 @@ public final class BenchmarkCluster {
           && status.moving() == 0
           && up.size() + lostForGood >= status.nodes().size()
           && up.stream().allMatch(Member::takesWork)
-          && isBalanced(up)) {
+          && isBalanced(up.stream().filter(node -> !status.spares(node)).toList())) {
         return up;
       }
       if (Instant.now().isAfter(deadline)) {
@@ -155,11 +155,7 @@ public final class BenchmarkCluster {
 
   /** Real machines differ in speed, so there it is enough that each has some partitions. */
   private boolean isBalanced(List<Member> up) {
-    IntSummaryStatistics owned =
-        up.stream()
-            .filter(node -> !hasMinimalLoad(node))
-            .mapToInt(Member::partitions)
-            .summaryStatistics();
+    IntSummaryStatistics owned = up.stream().mapToInt(Member::partitions).summaryStatistics();
     return owned.getMax() - owned.getMin() <= 1 || (processes.isEmpty() && owned.getMin() > 0);
   }
 
@@ -177,10 +173,5 @@ public final class BenchmarkCluster {
         busiest * workers / work,
         Units.bytes(peakBytes),
         givenUp == 0 ? "" : ", " + givenUp + " given up");
-  }
-
-  /** Among many nodes, that is all that a coordinator with one thread is given. */
-  private static boolean hasMinimalLoad(Member node) {
-    return node.coordinator() && node.threads() == 1 && node.partitions() == 1;
   }
 }

@@ -39,10 +39,14 @@ public record ClusterStatus(
     List<String> warnings,
     @Nullable String redundancyWarning) {
 
-  /** Whether the member takes work, and is not left to coordinate a large cluster. */
+  /** Whether the member takes work, and is not spared it. */
   public boolean sendsWorkTo(Member member) {
-    return member.takesWork()
-        && !(member.coordinator() && ClusterSize.sparesCoordinator(member.threads(), nodes.size()));
+    return member.takesWork() && !spares(member);
+  }
+
+  /** Whether the member is left to coordinate a large cluster, and so needs no partitions. */
+  public boolean spares(Member member) {
+    return member.coordinator() && ClusterSize.sparesCoordinator(member.threads(), nodes.size());
   }
 
   /** A stored relation of which some part is on no node that is up. */

@@ -369,7 +369,7 @@ final class HandoverScheduler {
   /** The nodes on hosts that do not hold the partition. */
   private List<NodeId> standIns(ReplicaSet now) {
     ClusterView view = state.view();
-    return fullDisks.eligible().stream()
+    return Placement.willing(fullDisks.eligible()).stream()
         .filter(member -> !member.draining())
         .map(Member::id)
         .filter(node ->

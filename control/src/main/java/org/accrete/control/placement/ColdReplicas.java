@@ -39,11 +39,11 @@ final class ColdReplicas {
 
     int held;
 
-    Holder(Member member, int weight) {
+    Holder(Member member) {
       id = member.id();
       host = member.host();
       domain = member.failureDomain();
-      this.weight = weight;
+      weight = member.identity().workers();
     }
 
     boolean hasRoom() {
@@ -59,13 +59,8 @@ final class ColdReplicas {
   private final int copies;
 
   /** A node may hold {@code slack} times its even share of so many partitions' cold replicas. */
-  ColdReplicas(
-      List<Member> members,
-      List<Member> willing,
-      NodeWeights weights,
-      int partitions,
-      double slack) {
-    members.forEach(member -> live.put(member.id(), new Holder(member, weights.of(member))));
+  ColdReplicas(List<Member> members, List<Member> willing, int partitions, double slack) {
+    members.forEach(member -> live.put(member.id(), new Holder(member)));
     candidates = willing.stream().map(member -> holder(member.id())).toList();
     candidatesByHost = candidates.stream().collect(Collectors.groupingBy(node -> node.host));
     candidateDomains = candidates.stream().map(node -> node.domain).collect(Collectors.toSet());

@@ -26,13 +26,13 @@ final class OwnerBalancer {
     this.placement = placement;
     this.owners = new ArrayList<>(placement.stream().map(ReplicaSet::owner).toList());
     owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
-    NodeWeights weights = new NodeWeights(willing);
-    long capacity = willing.stream().mapToLong(weights::of).sum();
+    long capacity = willing.stream().mapToLong(node -> node.identity().workers()).sum();
     Map<NodeId, Double> loadWithOneMore = new HashMap<>();
     int left = placement.size();
     for (Member node : willing) {
-      int share = (int) ((long) placement.size() * weights.of(node) / capacity);
-      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / weights.of(node));
+      int workers = node.identity().workers();
+      int share = (int) ((long) placement.size() * workers / capacity);
+      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / workers);
       surplus.merge(node.id(), -share, Integer::sum);
       left -= share;
     }

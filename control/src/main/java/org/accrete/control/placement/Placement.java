@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
@@ -17,10 +18,10 @@ import org.accrete.core.env.NodeId;
  * Places partitions.
  *
  * <p>A partition's owner and backup are in different racks whenever there are two, and otherwise on
- * different hosts. Nodes own partitions in proportion to their {@link NodeWeights} . One owner's
- * backups are scattered evenly, and so are one host's, so that when either dies its work is too.
- * Among many hosts they are scattered over only a few, to keep {@link Copysets} few. {@link
- * ColdReplicas} hold the further copies.
+ * different hosts. Nodes own partitions in proportion to their workers. One owner's backups are
+ * scattered evenly, and so are one host's, so that when either dies its work is too. Among many
+ * hosts they are scattered over only a few, to keep {@link Copysets} few. {@link ColdReplicas} hold
+ * the further copies.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
@@ -40,9 +41,7 @@ public final class Placement {
    * among the surviving nodes, so all workers still have equal shares after a loss.
    */
   public static int partitionsFor(List<Member> live) {
-    List<Member> willing = ReplicaCounts.notDraining(live);
-    NodeWeights weights = new NodeWeights(willing);
-    List<Member> nodes = willing.stream().filter(node -> !weights.isSpared(node)).toList();
+    List<Member> nodes = willing(live);
     int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
     int step = isSmall(nodes) ? Math.max(1, nodes.size() - 1) : 1;
     int fewest =
@@ -50,7 +49,23 @@ public final class Placement {
             ? FEWEST_PARTITIONS
             : Math.min(PARTITIONS_PER_NODE * nodes.size(), ENOUGH_PARTITIONS);
     int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(fewest, workers));
-    return workers * Math.ceilDiv(each, step) * step + willing.size() - nodes.size();
+    return workers * Math.ceilDiv(each, step) * step;
+  }
+
+  /**
+   * The nodes that are to hold partitions. Those that are draining are not, unless all are.
+   *
+   * <p>Nor is a small coordinator among many nodes, since any of them may lead next, and leading
+   * takes much of its machine. Even one partition would have it fetch every broadcast table.
+   */
+  public static List<Member> willing(List<Member> live) {
+    List<Member> staying = unlessNone(live, node -> !node.draining());
+    return unlessNone(staying, node -> !node.isSparedAmong(staying.size()));
+  }
+
+  private static List<Member> unlessNone(List<Member> nodes, Predicate<Member> wanted) {
+    List<Member> chosen = nodes.stream().filter(wanted).toList();
+    return chosen.isEmpty() ? nodes : chosen;
   }
 
   /** Whether shares should be equal also after a loss. */
@@ -123,7 +138,7 @@ public final class Placement {
 
   /** An even placement, one backup each, that keeps as much of the given one as it can. */
   public static List<ReplicaSet> balanced(List<ReplicaSet> placement, List<Member> live) {
-    List<NodeId> owners = new OwnerBalancer(placement, ReplicaCounts.notDraining(live)).owners();
+    List<NodeId> owners = new OwnerBalancer(placement, willing(live)).owners();
     ReplicaCounts counts = ReplicaCounts.withSlack(live, placement.size());
     owners.forEach(counts::countOwner);
     List<ReplicaSet> balanced = new ArrayList<>();

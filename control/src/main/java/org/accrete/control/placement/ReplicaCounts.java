@@ -44,10 +44,11 @@ final class ReplicaCounts {
     int owned;
     int backed;
     int share = -1;
+    boolean isWilling;
 
-    Holder(Member member, int weight, String domain) {
+    Holder(Member member, String domain) {
       this.member = member;
-      this.weight = weight;
+      weight = member.identity().workers();
       this.domain = domain;
     }
 
@@ -61,36 +62,29 @@ final class ReplicaCounts {
   }
 
   private final Map<NodeId, Holder> live = new LinkedHashMap<>();
-  private final List<Holder> notDraining;
-
-  /** A backup takes over, so a node that is spared backs nothing. */
-  private final List<Holder> backers;
-
+  private final List<Holder> takers;
   private final Map<String, Integer> weightByDomain = new HashMap<>();
   private final Map<String, Integer> ownedByDomain = new LinkedHashMap<>();
   private final Map<String, Integer> ownedByHost = new HashMap<>();
-  private final NodeWeights weights;
   private final ColdReplicas cold;
   private final int weight;
   private final int hosts;
   private final double slack;
 
   private ReplicaCounts(List<Member> members, int partitions, double slack) {
-    weights = new NodeWeights(notDraining(members));
-    List<Member> willing =
-        notDraining(members).stream().filter(node -> !weights.isSpared(node)).toList();
+    List<Member> willing = Placement.willing(members);
     boolean racks = willing.stream().map(Member::failureDomain).distinct().count() > 1;
     for (Member member : members) {
       String domain = racks ? member.failureDomain() : member.host();
-      live.put(member.id(), new Holder(member, weights.of(member), domain));
+      live.put(member.id(), new Holder(member, domain));
     }
-    notDraining = notDraining(members).stream().map(member -> holder(member.id())).toList();
-    backers = willing.stream().map(member -> holder(member.id())).toList();
-    backers.forEach(node -> weightByDomain.merge(node.domain, node.weight, Integer::sum));
-    weight = backers.stream().mapToInt(node -> node.weight).sum();
+    takers = willing.stream().map(member -> holder(member.id())).toList();
+    takers.forEach(node -> node.isWilling = true);
+    takers.forEach(node -> weightByDomain.merge(node.domain, node.weight, Integer::sum));
+    weight = takers.stream().mapToInt(node -> node.weight).sum();
     hosts = (int) willing.stream().map(Member::host).distinct().count();
     this.slack = limitsScatter() ? slack : 1;
-    cold = new ColdReplicas(members, willing, weights, partitions, this.slack);
+    cold = new ColdReplicas(members, willing, partitions, this.slack);
   }
 
   /** For a placement of so many partitions that starts from nothing. */
@@ -101,12 +95,6 @@ final class ReplicaCounts {
   /** For a placement that starts from an earlier one. */
   static ReplicaCounts withSlack(List<Member> members, int partitions) {
     return new ReplicaCounts(members, partitions, SLACK);
-  }
-
-  /** Those that are not draining, unless all are. */
-  static List<Member> notDraining(List<Member> live) {
-    List<Member> staying = live.stream().filter(member -> !member.draining()).toList();
-    return staying.isEmpty() ? live : staying;
   }
 
   boolean isLive(NodeId node) {
@@ -128,16 +116,14 @@ final class ReplicaCounts {
   NodeId takeOwner() {
     Holder least =
         Collections.min(
-            notDraining, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.weight));
+            takers, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.weight));
     countOwner(least.member.id());
     return least.member.id();
   }
 
   /** Whether the node is willing, and far enough from the owner, whatever its share. */
   boolean couldBack(NodeId owner, NodeId backup) {
-    return isLive(backup)
-        && backers.contains(holder(backup))
-        && apart(holder(owner), holder(backup));
+    return isLive(backup) && holder(backup).isWilling && apart(holder(owner), holder(backup));
   }
 
   /**
@@ -148,7 +134,7 @@ final class ReplicaCounts {
     Holder backup = live.get(backupId);
     if (backup == null
         || backup.member.draining()
-        || weights.isSpared(backup.member)
+        || !backup.isWilling
         || ownerId.equals(backupId)) {
       return false;
     }
@@ -195,10 +181,10 @@ final class ReplicaCounts {
         firstBackup(replicaSet, node -> apart(owner, node))
             .or(() -> takeBackupWithRoom(owner, replicaSet.cold().stream().map(this::holder)))
             .or(() -> takeBackupWithRoom(owner, partners(owner)))
-            .or(() -> takeBackup(owner, backers, node -> apart(owner, node)))
+            .or(() -> takeBackup(owner, takers, node -> apart(owner, node)))
             .or(() -> takeBackup(owner, live.values(), node -> apart(owner, node)))
             .or(() -> firstBackup(replicaSet, _ -> true))
-            .or(() -> takeBackup(owner, backers, node -> node != owner));
+            .or(() -> takeBackup(owner, takers, node -> node != owner));
     backup.ifPresent(node -> {
       holders.remove(node);
       holders.add(1, node);

@@ -76,7 +76,7 @@ public record Member(
     return members.map(Member::failureDomain).distinct().count();
   }
 
-  /** Whether it is left to coordinate so many nodes, with next to no rows of its own. */
+  /** Whether it is left to coordinate so many nodes, with no rows of its own. */
   public boolean isSparedAmong(int nodes) {
     return coordinator && ClusterSize.sparesCoordinator(identity.workers(), nodes);
   }

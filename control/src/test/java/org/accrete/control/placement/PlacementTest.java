@@ -166,7 +166,7 @@ class PlacementTest {
   }
 
   @Test
-  void amongManyNodesACoordinatorWithOneWorkerHasOnlyATokenShare() {
+  void amongManyNodesACoordinatorWithOneWorkerHoldsNothing() {
     for (int nodes : List.of(20, 24, 200, 1000)) {
       List<Member> members = Members.of(nodes, 1, 1);
       List<ReplicaSet> fresh = fresh(members);
@@ -174,27 +174,34 @@ class PlacementTest {
           Placement.balanced(repaired(fresh, members.subList(1, nodes)), members);
       for (List<ReplicaSet> placement : List.of(fresh, returned)) {
         for (NodeId node : Members.ids(0, 1, 2)) {
-          assertEquals(
-              1, placement.stream().filter(replicaSet -> replicaSet.owner().equals(node)).count());
           assertTrue(
-              placement.stream().noneMatch(replicaSet -> replicaSet.backups().contains(node)));
+              placement.stream().noneMatch(replicaSet -> replicaSet.allHolders().contains(node)));
         }
-        assertEquals(
-            (fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
+        assertEquals(fresh.size() / (nodes - 3.0), Placement.busiestWorker(placement, members));
       }
     }
   }
 
   @Test
-  void amongAHundredNodesSoHasOneWithTwoAndNoOtherNodeGetsMore() {
+  void amongAHundredNodesSoDoesOneWithTwoAndNoOtherNodeGetsMore() {
     for (int nodes : List.of(99, 100, 200)) {
       List<Member> members = Members.of(nodes, 1, 2);
       List<ReplicaSet> placement = fresh(members);
       NodeId coordinator = Members.id(0);
       assertEquals(
-          nodes < 100 ? 6 : 1,
+          nodes < 100 ? 6 : 0,
           placement.stream().filter(each -> each.owner().equals(coordinator)).count());
       assertEquals(3, Placement.busiestWorker(placement, members));
+      assertEquals(6 * (nodes < 100 ? nodes : nodes - 3), placement.size());
+    }
+  }
+
+  @Test
+  void aClusterThatGrowsTakesItsCoordinatorsPartitionsAway() {
+    List<Member> members = Members.of(100, 1, 2);
+    List<ReplicaSet> grown = Placement.balanced(fresh(members.subList(0, 90)), members);
+    for (NodeId node : Members.ids(0, 1, 2)) {
+      assertTrue(grown.stream().noneMatch(each -> each.allHolders().contains(node)));
     }
   }
 

@@ -78,9 +78,10 @@ public final class ClientPool {
         && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP);
   }
 
-  /** Whether, besides, every node owns partitions. */
+  /** Whether, besides, every node owns partitions that is not left to coordinate. */
   public static boolean isWhole(ClusterStatus status) {
-    return isSafe(status) && status.nodes().stream().allMatch(node -> node.partitions() > 0);
+    return isSafe(status)
+        && status.nodes().stream().allMatch(node -> node.partitions() > 0 || status.spares(node));
   }
 
   /** Call it once the faults have stopped: gives the work and the repairs so long to finish. */
