@@ -70,6 +70,11 @@ public record ApiRequest(
         method, target, contentType, body, time.multipliedBy(2), costly, requestId);
   }
 
+  /** The same, unless that would make it late sooner. */
+  ApiRequest usuallyTaking(Duration time) {
+    return time.multipliedBy(2).compareTo(expected) > 0 ? heldFor(time) : this;
+  }
+
   ApiRequest asCostly() {
     return new ApiRequest(method, target, contentType, body, expected, true, requestId);
   }

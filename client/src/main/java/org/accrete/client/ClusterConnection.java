@@ -91,6 +91,11 @@ final class ClusterConnection {
     return body;
   }
 
+  /** It gives up on no call sooner. */
+  Duration timeout() {
+    return timeout;
+  }
+
   /** How much longer than usual answers have lately been worth waiting for. */
   Duration slack() {
     return knownNodes.slack();

@@ -195,7 +195,7 @@ public final class Loader {
     ClusterStatus cluster = connection.discoverNodes();
     int workers =
         cluster.nodes().stream()
-            .filter(node -> node.state() == ClusterStatus.State.UP)
+            .filter(node -> node.state() == ClusterStatus.State.UP && !cluster.spares(node))
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
     String load = begin(source.relations(), isWorthRepeating(source));

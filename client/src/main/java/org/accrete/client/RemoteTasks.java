@@ -1,6 +1,7 @@
 package org.accrete.client;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -9,6 +10,12 @@ import org.accrete.client.api.LoadApi;
 /** Has some nodes run a load's tasks, in {@link TaskBatches}. Safe for any thread. */
 final class RemoteTasks {
   private static final Duration BETWEEN_PARDONS = Duration.ofSeconds(3);
+
+  /** Beyond the workers. Among more nodes, one for each hides its waits for the leader. */
+  private static final int FEWEST_SPARE_TURNS = 64;
+
+  /** A batch's node is probed no later than at twice this. */
+  private static final Duration LONGEST_USUAL = Duration.ofSeconds(4);
 
   private final ClusterConnection connection;
   private final String load;
@@ -23,7 +30,10 @@ final class RemoteTasks {
   RemoteTasks(ClusterConnection connection, String load, List<LoadApi.Task> tasks, int workers) {
     this.connection = connection;
     this.load = load;
-    atOnce = ParallelJobs.remoteTasks(workers);
+    atOnce =
+        Math.min(
+            ParallelJobs.remoteTasks(workers),
+            workers + Math.max(FEWEST_SPARE_TURNS, connection.knownNodes()));
     batches = TaskBatches.of(tasks, atOnce);
     turns = new TaskTurns(atOnce, connection.knownNodes());
     pace = new TaskPace(tasks.size(), System::nanoTime);
@@ -59,8 +69,14 @@ final class RemoteTasks {
           pace.time(1, overdue -> connection.call(request, LoadApi.Receipt.class, turn, overdue));
       return List.of(receipt);
     }
+    // A probe costs the leader as much as a batch, so none is sent while the batch is on time.
+    Duration usual =
+        Collections.min(
+            List.of(pace.usual(tasks.size()), LONGEST_USUAL, connection.timeout().dividedBy(2)));
     ApiRequest request =
-        ApiRequest.post(load + "/task-batches", new LoadApi.TaskBatch(tasks)).asCostly();
+        ApiRequest.post(load + "/task-batches", new LoadApi.TaskBatch(tasks))
+            .asCostly()
+            .usuallyTaking(usual);
     return pace.time(
             tasks.size(),
             overdue -> connection.call(request, LoadApi.BatchReceipt.class, turn, overdue))

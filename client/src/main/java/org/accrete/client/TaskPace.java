@@ -1,5 +1,6 @@
 package org.accrete.client;
 
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -25,6 +26,11 @@ final class TaskPace {
     T result = request.apply(() -> isOverdue(tasks, beganNanos));
     end(tasks, beganNanos);
     return result;
+  }
+
+  /** How long so many tasks have taken so far. It is zero until one has ended. */
+  synchronized Duration usual(int tasks) {
+    return Duration.ofNanos(finishedNanos / Math.max(1, finished) * tasks);
   }
 
   private synchronized long begin(int tasks) {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.HttpReply;
@@ -25,14 +26,32 @@ class RemoteTasksTest {
           FakeNodes.member("two", ClusterStatus.State.UP));
 
   @Test
-  void aLargeLoadTakesFewRequestsAndBeginsAndEndsWithSingleTasks() {
+  void aLargeLoadTakesFewRequestsAndBeginsWithSingleTasks() {
     List<LoadApi.Task> tasks = tasks(28_600, "");
-    List<List<LoadApi.Task>> batches = TaskBatches.of(tasks, 800);
+    List<List<LoadApi.Task>> batches = TaskBatches.of(tasks, 600);
     assertEquals(tasks, batches.stream().flatMap(List::stream).toList());
-    assertTrue(batches.size() < tasks.size() / 2, batches.size() + " requests");
-    assertEquals(1, batches.get(799).size());
-    assertEquals(8, batches.get(800).size());
-    assertEquals(1, batches.get(batches.size() - 3 * 800).size());
+    assertTrue(batches.size() < tasks.size() / 5, batches.size() + " requests");
+    assertEquals(1, batches.get(599).size());
+    assertEquals(15, batches.get(600).size());
+    assertEquals(4, batches.get(batches.size() - 3 * 600).size());
+  }
+
+  @Test
+  void theLastTasksAreSingleAmongFewTurnsOrIfEachTurnHasFew() {
+    for (List<List<LoadApi.Task>> batches :
+        List.of(TaskBatches.of(tasks(28_600, ""), 100), TaskBatches.of(tasks(4_000, ""), 600))) {
+      assertEquals(1, batches.get(batches.size() - 300).size());
+    }
+  }
+
+  @Test
+  void aBatchIsNotLateUntilItHasTakenTwiceAsLongAsSoManyTasksDid() {
+    AtomicLong clock = new AtomicLong();
+    TaskPace pace = new TaskPace(100, clock::get);
+    ApiRequest batch = ApiRequest.post("loads/1/task-batches");
+    assertEquals(batch.expected(), batch.usuallyTaking(pace.usual(6)).expected());
+    var _ = pace.time(2, _ -> clock.addAndGet(Duration.ofSeconds(1).toNanos()));
+    assertEquals(Duration.ofSeconds(6), batch.usuallyTaking(pace.usual(6)).expected());
   }
 
   @Test

@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
-import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -40,6 +38,7 @@ final class LoadingTable {
 
   private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
+  private long assignedRows;
   private long highestTicket = Long.MAX_VALUE;
   private final List<Statistics.Sampled> unsorted = new ArrayList<>();
   private List<Statistics.Sampled> sample = List.of();
@@ -111,8 +110,7 @@ final class LoadingTable {
       LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view, LoadEntry load) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      int chosen =
-          choose(block.rows(), gateway, view.placement(), mostShares(view, load.isStaged()));
+      int chosen = choose(block.rows(), view.ownedBy(gateway), mostShares(view, load.isStaged()));
       partition = chosen + blocksByPartition[chosen] * blocksByPartition.length;
       assign(block.block(), partition, block.rows());
     }
@@ -128,17 +126,9 @@ final class LoadingTable {
 
   /** The node's own partitions, unless it has far more than its share of the rows. */
   List<Integer> furtherPartitions(NodeId gateway, ClusterView view) {
-    List<Integer> own =
-        view.placement().stream()
-            .filter(each -> each.owner().equals(gateway))
-            .map(ReplicaSet::partition)
-            .toList();
+    List<Integer> own = view.ownedBy(gateway);
     long held = own.stream().mapToLong(partition -> rowsByPartition[partition]).sum();
-    return held
-            <= mostShares(view, true)
-                * LongStream.of(rowsByPartition).sum()
-                * own.size()
-                / partitions()
+    return held <= mostShares(view, true) * assignedRows * own.size() / partitions()
         ? own
         : List.of();
   }
@@ -147,15 +137,13 @@ final class LoadingTable {
    * A block stays on the node that has it in hand, which saves sending it, unless that node has far
    * more than its share. Then it goes to the emptiest partition.
    */
-  private int choose(long rows, NodeId gateway, List<ReplicaSet> placement, double mostShares) {
+  private int choose(long rows, List<Integer> owned, double mostShares) {
     Comparator<Integer> emptiest = Comparator.comparingLong(each -> rowsByPartition[each]);
-    double most = mostShares * (LongStream.of(rowsByPartition).sum() + rows) / placement.size();
-    return placement.stream()
-        .filter(replicaSet -> replicaSet.owner().equals(gateway))
-        .map(ReplicaSet::partition)
+    double most = mostShares * (assignedRows + rows) / partitions();
+    return owned.stream()
         .min(emptiest)
         .filter(own -> rowsByPartition[own] < most)
-        .orElseGet(() -> IntStream.range(0, placement.size()).boxed().min(emptiest).orElseThrow());
+        .orElseGet(() -> IntStream.range(0, partitions()).boxed().min(emptiest).orElseThrow());
   }
 
   private static double mostShares(ClusterView view, boolean staged) {
@@ -169,6 +157,7 @@ final class LoadingTable {
     if (partitionByBlock.putIfAbsent(block, partition) == null) {
       blocksByPartition[partition % blocksByPartition.length]++;
       rowsByPartition[partition % blocksByPartition.length] += rows;
+      assignedRows += rows;
     }
   }
 }

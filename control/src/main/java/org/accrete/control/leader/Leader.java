@@ -463,10 +463,8 @@ public final class Leader {
 
   private ClusterReport describe() {
     ClusterView view = workingState.state().view();
-    Map<NodeId, List<Integer>> owned = new HashMap<>();
     Map<NodeId, Integer> held = new HashMap<>();
     for (ReplicaSet replicaSet : view.placement()) {
-      owned.computeIfAbsent(replicaSet.owner(), _ -> new ArrayList<>()).add(replicaSet.partition());
       replicaSet.allHolders().forEach(holder -> held.merge(holder, 1, Integer::sum));
     }
     List<ClusterReport.NodeStatus> nodes = new ArrayList<>();
@@ -487,7 +485,7 @@ public final class Leader {
               member.coordinator(),
               node.id().equals(view.epoch().leader()),
               member.draining(),
-              owned.getOrDefault(node.id(), List.of()),
+              view.ownedBy(node.id()),
               Math.max(
                   held.getOrDefault(node.id(), 0),
                   mayHaveLastCopies ? replicaTracker.incomplete() : 0),

@@ -58,7 +58,6 @@ final class TaskDealer {
   private final Catalogue state;
   private final long smallTaskRows;
   private final Map<NodeId, List<ReplicaSet>> heldByNode = new HashMap<>();
-  private final Map<NodeId, List<Integer>> ownedByNode = new HashMap<>();
   private final Map<NodeId, Long> slowAtMillis = new HashMap<>();
   private @Nullable ClusterView indexed;
 
@@ -214,7 +213,7 @@ final class TaskDealer {
   }
 
   private long backlog(NodeId owner, TaskBoard board) {
-    return ownedByNode.getOrDefault(owner, List.of()).stream()
+    return state.view().ownedBy(owner).stream()
         .filter(partition -> !board.made.get(partition))
         .count();
   }
@@ -239,11 +238,7 @@ final class TaskDealer {
     if (indexed != state.view()) {
       indexed = state.view();
       heldByNode.clear();
-      ownedByNode.clear();
       for (ReplicaSet replicas : indexed.placement()) {
-        ownedByNode
-            .computeIfAbsent(replicas.owner(), _ -> new ArrayList<>())
-            .add(replicas.partition());
         replicas
             .allHolders()
             .forEach(

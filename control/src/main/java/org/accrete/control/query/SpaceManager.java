@@ -14,7 +14,6 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.PassEntry;
 import org.accrete.control.state.QueryHistoryEntry;
@@ -231,7 +230,7 @@ final class SpaceManager {
     long tablesBefore = tableBytes;
     long stateBefore = stateBytes;
     List<Long> tables = state.all(TableParts.class).stream().map(TableParts::table).toList();
-    tableBytes = state.bytesOnDisks(tables) + loadingBytes();
+    tableBytes = state.bytesOnDisks(tables) + state.loadingBytes();
     stateBytes = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
     long dropped = Math.max(0, tablesBefore - tableBytes) + Math.max(0, stateBefore - stateBytes);
     if (dropped > space.workingBytes() / SHORT_DIVISOR && !isReleasing()) {
@@ -351,7 +350,7 @@ final class SpaceManager {
   /** The query that has filled the disks or, if none has, one that cannot go on for them. */
   private Optional<ActiveQuery> culprit(List<ActiveQuery> large, ClusterSpace space) {
     long held = large.isEmpty() ? 0 : large.getFirst().space.heldBytes;
-    if (loadingBytes() + clusteringBytes() > held
+    if (state.loadingBytes() + clusteringBytes() > held
         && workingState.millis() - roomAtMillis < LOAD_GRACE_MILLIS) {
       return Optional.empty();
     }
@@ -359,12 +358,6 @@ final class SpaceManager {
         .filter(_ -> held > space.freeBytes())
         .findFirst()
         .or(() -> runs.stream().filter(run -> currentFailure(run).isPresent()).findFirst());
-  }
-
-  private long loadingBytes() {
-    return state.all(LoadedBlock.class).stream()
-        .mapToLong(block -> block.part().bytes() * state.copiesOf(block.part().table()))
-        .sum();
   }
 
   private long clusteringBytes() {

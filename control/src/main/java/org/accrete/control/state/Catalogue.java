@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,12 @@ public final class Catalogue {
 
   /** A tree, because users choose the names in keys, and so could make their hashes collide. */
   private final Map<EntryKey, Long> bytesByKey = new TreeMap<>();
+
+  /** By table, what one copy of its listed parts takes. The leader asks at every step. */
+  private final Map<Long, Long> partBytes = new HashMap<>();
+
+  /** The same for the blocks of open loads. */
+  private final Map<Long, Long> blockBytes = new HashMap<>();
 
   private @Nullable ClusterView view;
   private long heapBytes;
@@ -57,6 +64,7 @@ public final class Catalogue {
     changing(key).put(key, entry);
     bytesByKey.put(key, bytes);
     heapBytes += bytes;
+    countFiles(entry, 1);
     if (charges != null) {
       charges.added(entry, bytes);
     }
@@ -66,9 +74,23 @@ public final class Catalogue {
     CatalogueEntry entry = changing(key).remove(key);
     long bytes = Objects.requireNonNullElse(bytesByKey.remove(key), 0L);
     heapBytes -= bytes;
+    countFiles(entry, -1);
     if (charges != null && entry != null) {
       charges.removed(entry, bytes);
     }
+  }
+
+  private void countFiles(@Nullable CatalogueEntry entry, int sign) {
+    if (entry instanceof TableParts table) {
+      add(partBytes, table.table(), sign * table.parts().stream().mapToLong(Part::bytes).sum());
+    } else if (entry instanceof LoadedBlock block) {
+      add(blockBytes, block.part().table(), sign * block.part().bytes());
+    }
+  }
+
+  private static void add(Map<Long, Long> sums, long table, long bytes) {
+    sums.merge(table, bytes, Long::sum);
+    sums.remove(table, 0L);
   }
 
   /** What one of its entries takes on the heap. */
@@ -268,8 +290,14 @@ public final class Catalogue {
   /** What the tables take, with all their copies. */
   public long bytesOnDisks(Collection<Long> tables) {
     return tables.stream()
-        .filter(this::hasTable)
-        .mapToLong(table -> copiesOf(table) * parts(table).stream().mapToLong(Part::bytes).sum())
+        .mapToLong(table -> copiesOf(table) * partBytes.getOrDefault(table, 0L))
+        .sum();
+  }
+
+  /** The same for the blocks of all open loads. */
+  public long loadingBytes() {
+    return blockBytes.entrySet().stream()
+        .mapToLong(table -> copiesOf(table.getKey()) * table.getValue())
         .sum();
   }
 

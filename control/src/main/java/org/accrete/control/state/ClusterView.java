@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
@@ -17,6 +18,7 @@ public final class ClusterView {
   private final List<NodeId> coordinators;
   private final Map<NodeId, Member> byId = new HashMap<>();
   private final List<ReplicaSet> placement;
+  private final Map<NodeId, List<Integer>> owned;
   private final int wantedCopies;
   private final int irreplaceableCopies;
   private final boolean spansDomains;
@@ -28,6 +30,12 @@ public final class ClusterView {
     this.ids = live.stream().map(Member::id).toList();
     this.sick = live.stream().filter(member -> member.sickness().isPresent()).toList();
     this.placement = placement;
+    owned =
+        placement.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ReplicaSet::owner,
+                    Collectors.mapping(ReplicaSet::partition, Collectors.toUnmodifiableList())));
     this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
     List<Member> staying = members.stream().filter(each -> !each.draining()).toList();
@@ -73,6 +81,11 @@ public final class ClusterView {
   /** By partition; empty until the first table is made. */
   public List<ReplicaSet> placement() {
     return placement;
+  }
+
+  /** The partitions that the node owns, in order. */
+  public List<Integer> ownedBy(NodeId node) {
+    return owned.getOrDefault(node, List.of());
   }
 
   public int partitionOf(Part part) {
