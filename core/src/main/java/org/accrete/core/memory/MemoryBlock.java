@@ -20,6 +20,9 @@ public final class MemoryBlock {
 
   private static final int COPY_WORDS = 512;
 
+  /** The JVM cannot stop a thread within a copy, so a long one would keep all others stopped. */
+  private static final long MOST_COPIED_BYTES = 1 << 20;
+
   private final MemorySegment segment;
   private final long address;
   @Nullable LineChecksums checksums;
@@ -168,7 +171,10 @@ public final class MemoryBlock {
   /** Copies all of a block that is no larger to the start of this one. */
   public void copyFrom(MemoryBlock other) {
     if (other.checksums == null) {
-      write(0, other.segment);
+      for (long done = 0, some; done < other.size(); done += some) {
+        some = Math.min(MOST_COPIED_BYTES, other.size() - done);
+        write(done, other.segment.asSlice(done, some));
+      }
       return;
     }
     MemorySegment buffer = MemorySegment.ofArray(new long[COPY_WORDS]);

@@ -6,8 +6,8 @@ import java.util.Optional;
  * Replaces each cell by its component's number, or by its component's label. Both tables are
  * <em>broadcast</em>: every node reads all their parts, once for all its partitions.
  *
- * <p>The components of the cells that have contacts are numbered from 0, in the order of their
- * least cells. Any other cell is a component by itself, whose number is {@link #alone}. So the
+ * <p>The components of the cells that have contacts are numbered from 0, in the falling order of their
+ * second greatest cells. Any other cell is a component by itself, whose number is {@link #alone}. So the
  * numbers depend only on which cells the contacts connect.
  *
  * @param contacts a table of pairs of cells that lie in one component; absent if there are none

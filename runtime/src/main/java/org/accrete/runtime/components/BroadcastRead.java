@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import org.accrete.core.query.Cancellation;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.TableFile;
@@ -36,14 +35,7 @@ final class BroadcastRead<T extends BroadcastRead.Reader> {
     this.fetch = fetch;
   }
 
-  /** For a reader that has finished already. */
-  static <T extends Reader> BroadcastRead<T> finished(T reader) {
-    BroadcastRead<T> read = new BroadcastRead<>(reader, new BroadcastFetch(List.of(), 0));
-    read.hasAllParts = true;
-    return read;
-  }
-
-  /** Throws whatever has made a task fail. It must then be {@linkplain #end ended}. */
+  /** Throws whatever has made a task fail. It must then be closed. */
   void advance(PartStorage parts, Executor compute, Runnable checkCancelled) {
     boolean isIdle = task.isDone();
     if (isIdle) {
@@ -77,16 +69,8 @@ final class BroadcastRead<T extends BroadcastRead.Reader> {
     return hasAllParts && task.state() == Future.State.SUCCESS;
   }
 
-  /** Once no task uses the reader, hands it on if it has finished, and otherwise closes it. */
-  void end(Consumer<T> ifFinished) {
-    boolean wouldFinish = hasAllParts;
-    var _ =
-        task.whenComplete((_, failure) -> {
-          if (wouldFinish && failure == null) {
-            ifFinished.accept(reader);
-          } else {
-            reader.close();
-          }
-        });
+  /** Closes the reader, once no task uses it. */
+  void close() {
+    var _ = task.whenComplete((_, _) -> reader.close());
   }
 }

@@ -18,11 +18,17 @@ import org.jspecify.annotations.Nullable;
  * that, and it is freed when the last holder releases it. Safe for any thread.
  */
 public final class BroadcastTables {
+  /** No table has this id. */
+  private static final long NO_CONTACTS = Long.MIN_VALUE;
 
   private final StageOrder order;
   private final Memory memory;
   private final RecentComponents recent;
-  private final Map<Optional<Long>, BroadcastRead<CellComponents>> components = new HashMap<>();
+  private final Map<Optional<Long>, BroadcastRead<CellComponents>> uniting = new HashMap<>();
+
+  /** It is a user of each. */
+  private final Map<Optional<Long>, CellComponents> components = new HashMap<>();
+
   private final Map<Optional<Long>, BroadcastRead<ComponentLabels>> labels = new HashMap<>();
 
   private final Map<Optional<Long>, BestSeeds> bestSeeds = new HashMap<>();
@@ -49,20 +55,31 @@ public final class BroadcastTables {
   public synchronized boolean prepare(PartStorage parts, Executor compute) {
     boolean isReady = holders > 0;
     for (Relabelling each : holders > 0 ? order.plan().relabellings() : List.<Relabelling>of()) {
-      components.computeIfAbsent(
-          each.contacts(),
-          contacts ->
-              contacts
-                  .flatMap(recent::take)
-                  .map(BroadcastRead::finished)
-                  .orElseGet(
-                      () -> new BroadcastRead<>(new CellComponents(memory), fetchOf(contacts))));
       labels.computeIfAbsent(
           each.labels(), table -> new BroadcastRead<>(new ComponentLabels(memory), fetchOf(table)));
-      isReady &= advance(components, each.contacts(), parts, compute);
+      isReady &= unite(each.contacts(), parts, compute);
       isReady &= advance(labels, each.labels(), parts, compute);
     }
     return isReady;
+  }
+
+  private boolean unite(Optional<Long> contacts, PartStorage parts, Executor compute) {
+    long table = contacts.orElse(NO_CONTACTS);
+    if (!components.containsKey(contacts) && !uniting.containsKey(contacts)) {
+      recent
+          .use(table)
+          .ifPresentOrElse(
+              found -> components.put(contacts, found),
+              () ->
+                  uniting.put(
+                      contacts,
+                      new BroadcastRead<>(new CellComponents(memory), fetchOf(contacts))));
+    }
+    if (uniting.containsKey(contacts) && advance(uniting, contacts, parts, compute)) {
+      CellComponents found = Objects.requireNonNull(uniting.remove(contacts)).reader;
+      components.put(contacts, recent.share(table, found));
+    }
+    return components.containsKey(contacts);
   }
 
   private BroadcastFetch fetchOf(Optional<Long> table) {
@@ -79,7 +96,7 @@ public final class BroadcastTables {
       read.advance(parts, compute, this::requireHolder);
     } catch (RuntimeException e) {
       all.remove(table);
-      read.end(BroadcastRead.Reader::close);
+      read.close();
       throw e;
     }
     return read.isFinished();
@@ -97,7 +114,7 @@ public final class BroadcastTables {
         holders > 0
             && order.plan().relabellings().stream()
                 .allMatch(each ->
-                    isRead(components.get(each.contacts())) && isRead(labels.get(each.labels())));
+                    components.containsKey(each.contacts()) && isRead(labels.get(each.labels())));
     holders += isReady ? 1 : 0;
     return isReady;
   }
@@ -108,7 +125,7 @@ public final class BroadcastTables {
 
   /** Only for a holder. */
   synchronized CellComponents components(Relabelling relabelling) {
-    return Objects.requireNonNull(components.get(relabelling.contacts())).reader;
+    return Objects.requireNonNull(components.get(relabelling.contacts()));
   }
 
   /** Only for a holder. */
@@ -128,12 +145,12 @@ public final class BroadcastTables {
     if (--holders == 0) {
       bestSeeds.values().forEach(BestSeeds::close);
       boolean isLastUse = labels.keySet().stream().anyMatch(Optional::isPresent);
-      components.forEach((contacts, each) ->
-          each.end(
-              isLastUse || contacts.isEmpty()
-                  ? CellComponents::close
-                  : found -> recent.keep(contacts.get(), found)));
-      labels.values().forEach(each -> each.end(ComponentLabels::close));
+      components
+          .keySet()
+          .forEach(contacts ->
+              recent.release(contacts.orElse(NO_CONTACTS), isLastUse || contacts.isEmpty()));
+      uniting.values().forEach(BroadcastRead::close);
+      labels.values().forEach(BroadcastRead::close);
     }
   }
 }

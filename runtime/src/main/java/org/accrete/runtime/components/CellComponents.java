@@ -1,28 +1,37 @@
 package org.accrete.runtime.components;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Relabelling;
+import org.accrete.core.query.Cancellation;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.TableFile;
 
 /**
  * The components of the whole graph of cells, found by union-find in one node's memory, and
  * numbered as {@link Relabelling} says. Any number of threads may read it.
+ *
+ * <p>A cell's parent is a greater cell. Cells are numbered as they begin, and most contacts are
+ * made when a later cell reaches an earlier one's centre. A file lists those in the order of the
+ * earlier cells, so most contacts only fill the next entry of an array.
  */
 final class CellComponents implements BroadcastRead.Reader {
-  /** The first files touch nearly every page, and so little more room spares copying them all. */
+  /** So many files touch nearly every page, and a little more room spares copying them all. */
+  private static final int FIRST_FILES = 16;
+
   private static final int SLOTS_PER_SPARE = 16;
 
   /**
-   * At first a cell has a lesser slot of its component, or 0 if it has the least. In the end it has
-   * the complement of its component, or 0 if it has no contact.
+   * At first a cell has the slot of a greater cell of its component, or 0 if it is the greatest. In
+   * the end it has the complement of its component, or 0 if it has no contact.
    */
   private final NativeArray parents;
 
   private final SparseSlots cells;
+  private final List<TableFile> waiting = new ArrayList<>();
   private int capacity;
   private int components;
 
@@ -33,41 +42,50 @@ final class CellComponents implements BroadcastRead.Reader {
 
   @Override
   public void add(List<TableFile> contacts) {
+    waiting.addAll(contacts);
+    if (capacity > 0 || waiting.size() >= FIRST_FILES) {
+      uniteWaiting();
+    }
+  }
+
+  @Override
+  public void finish() {
+    uniteWaiting();
+    int[] spare = new int[SparseSlots.PAGE_SLOTS];
+    int[] pages = cells.pagesInOrder().toArray();
+    for (int page = pages.length - 1; page >= 0; page--) {
+      Cancellation.check();
+      prefetchParents(pages[page], spare);
+      number(pages[page], pages[page] + spare.length);
+    }
+  }
+
+  private void uniteWaiting() {
+    if (capacity == 0) {
+      makeRoom(waiting.subList(0, Math.min(waiting.size(), FIRST_FILES)));
+    }
+    int[] lefts = new int[RowList.BLOCK_ROWS];
+    int[] rights = new int[RowList.BLOCK_ROWS];
+    int[] spare = new int[RowList.BLOCK_ROWS];
+    for (TableFile file : waiting) {
+      file.cursor(HashRange.ALL)
+          .drainTo((ends, count) -> {
+            while (!cells.findAll(ends[0], count, lefts)
+                || !cells.findAll(ends[1], count, rights)) {
+              makeRoom(List.of(file));
+            }
+            unite(lefts, rights, count, spare);
+          });
+    }
+    waiting.clear();
+  }
+
+  private void makeRoom(List<TableFile> contacts) {
     cells.add(contacts, 2);
     if (cells.slots() > capacity) {
       capacity = cells.slots() + cells.slots() / SLOTS_PER_SPARE;
       parents.reserveInts(capacity);
     }
-    int[] lefts = new int[RowList.BLOCK_ROWS];
-    int[] rights = new int[RowList.BLOCK_ROWS];
-    int[] spare = new int[RowList.BLOCK_ROWS];
-    for (TableFile file : contacts) {
-      file.cursor(HashRange.ALL)
-          .drainTo((ends, count) -> {
-            cells.findSlots(ends[0], count, lefts);
-            cells.findSlots(ends[1], count, rights);
-            unite(lefts, rights, count, spare);
-          });
-    }
-  }
-
-  /**
-   * Slots follow the order in which this node got the parts, but components are numbered alike on
-   * all.
-   */
-  @Override
-  public void finish() {
-    int[] spare = new int[SparseSlots.PAGE_SLOTS];
-    for (int first = spare.length; first < cells.slots(); first += spare.length) {
-      prefetchParents(first, spare);
-      pointAtRoots(first, first + spare.length);
-    }
-    cells
-        .pagesInOrder()
-        .forEach(first -> {
-          prefetchParents(first, spare);
-          number(first, first + spare.length);
-        });
   }
 
   /**
@@ -76,64 +94,63 @@ final class CellComponents implements BroadcastRead.Reader {
    * the contacts so far do.
    */
   private void unite(int[] lessers, int[] greaters, int count, int[] spare) {
-    for (int left = count; (left = orderPairs(lessers, greaters, left)) > 0; ) {
-      parents.gatherInts(greaters, left, spare);
-      splice(lessers, greaters, left);
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      left += putInOrder(lessers[i], greaters[i], lessers, greaters, left);
+    }
+    while (left > 0) {
+      parents.gatherInts(lessers, left, spare);
+      left = splice(lessers, greaters, left);
     }
   }
 
-  /** Drops the pairs of a cell with itself, and says how many are left. */
-  private static int orderPairs(int[] lessers, int[] greaters, int count) {
+  /**
+   * The lesser cell keeps the greater of its parent and its partner, which are the next pair. Says
+   * how many pairs are left.
+   */
+  private int splice(int[] lessers, int[] greaters, int count) {
     int left = 0;
     for (int i = 0; i < count; i++) {
-      int difference = greaters[i] - lessers[i];
-      int swap = difference & (difference >> 31);
-      lessers[left] = lessers[i] + swap;
-      greaters[left] = greaters[i] - swap;
-      left += (difference | -difference) >>> 31;
+      int child = lessers[i];
+      int partner = greaters[i];
+      int parent = parents.getInt(child);
+      int other = parent | (partner & ((parent - 1) >> 31));
+      int isPair = putInOrder(other, partner, lessers, greaters, left);
+      parents.setInt(child, greaters[left]);
+      left += isPair;
     }
     return left;
   }
 
-  /** The greater cell keeps the lesser of its parent and its partner, which are the next pair. */
-  private void splice(int[] lessers, int[] greaters, int count) {
-    for (int i = 0; i < count; i++) {
-      int parent = parents.getInt(greaters[i]);
-      int other = parent | (lessers[i] & ((parent - 1) >> 31));
-      int difference = other - lessers[i];
-      parents.setInt(greaters[i], lessers[i] + (difference & (difference >> 31)));
-      greaters[i] = other;
-    }
+  /** Writes a pair of slots at a place, and gives 1 unless they are the same. */
+  private int putInOrder(int one, int other, int[] lessers, int[] greaters, int at) {
+    int difference = other - one;
+    int swap = difference & (int) ((cells.offsetOf(other) - cells.offsetOf(one)) >> 63);
+    lessers[at] = one + swap;
+    greaters[at] = other - swap;
+    return (difference | -difference) >>> 31;
   }
 
   private void prefetchParents(int first, int[] spare) {
     for (int i = 0; i < spare.length; i++) {
-      spare[i] = Math.max(0, parents.getInt(first + i));
+      spare[i] = parents.getInt(first + i);
     }
     parents.gatherInts(spare, spare.length, spare);
   }
 
-  /** A cell's parent comes before it. A root that has a child comes to point at itself. */
-  private void pointAtRoots(int from, int to) {
-    for (int slot = from; slot < to; slot++) {
-      int parent = parents.getInt(slot);
-      int above = parents.getInt(parent);
-      int root = above | (parent & ((above - 1) >> 31));
-      parents.setInt(parent, root);
-      parents.setInt(slot, root);
-    }
-  }
-
-  /** A root takes its number when the first cell of its component is met. */
+  /**
+   * All greater cells have been passed, so a parent has its number unless it is a root. That takes
+   * one at its component's second cell, which is the same on every node.
+   */
   private void number(int from, int to) {
-    for (int slot = from; slot < to; slot++) {
-      int root = parents.getInt(slot);
-      if (root > 0) {
-        if (parents.getInt(root) > 0) {
-          parents.setInt(root, ~components++);
-        }
-        parents.setInt(slot, parents.getInt(root));
+    for (int slot = to - 1; slot >= from; slot--) {
+      int parent = parents.getInt(slot);
+      int found = parents.getInt(parent);
+      if (found == 0 && parent != 0) {
+        found = ~components++;
+        parents.setInt(parent, found);
       }
+      parents.setInt(slot, found);
     }
   }
 

@@ -9,6 +9,7 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.query.Cancellation;
 import org.accrete.core.table.BinarySearch;
 import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.state.FactSource;
@@ -124,8 +125,30 @@ public final class CellScan implements FactSource {
         0, file.rows(), row -> file.read(row, 1).columns()[keyWidth + 1][0] >= 0);
   }
 
+  /** Gives all the rows with their labels, in an order in which those mostly repeat. */
+  public void drainByLabel(RunContext context, RowList.Sink sink) {
+    if (labels.orElse(null) instanceof ComponentLabels broadcast) {
+      try (RowsByLabel rows = new RowsByLabel(broadcast, keyWidth, size, context)) {
+        rows.label(cursor(0, size, Optional.empty()), sink);
+      }
+    } else {
+      cursor(0, size).drainTo(sink);
+    }
+  }
+
+  /** The memory that {@link #drainByLabel} takes. */
+  public long bytesToDrainByLabel(RunContext context) {
+    return labels.orElse(null) instanceof ComponentLabels broadcast
+        ? RowsByLabel.bytesFor(broadcast, keyWidth, size, context)
+        : 0;
+  }
+
   /** The rows between two positions, with their labels if the source has any. */
   public RowCursor cursor(long from, long to) {
+    return cursor(from, to, labels);
+  }
+
+  private RowCursor cursor(long from, long to, Optional<Labels> given) {
     long[][] block = new long[keyWidth + 1][values.length];
     int[] chosen = new int[values.length];
     return new RowCursor() {
@@ -148,7 +171,7 @@ public final class CellScan implements FactSource {
           Cancellation.check();
           int count = CellScan.this.read(next, (int) Math.min(limit, remaining()), block);
           next += count;
-          kept = labels.isEmpty() ? count : labels.get().replace(block, count, ordinals, chosen);
+          kept = given.isEmpty() ? count : given.get().replace(block, count, ordinals, chosen);
         }
         for (int column = 0; column < block.length; column++) {
           System.arraycopy(block[column], 0, into[column], at, kept);

@@ -10,7 +10,7 @@ import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 
 /**
- * The labels of all components that have one, in one node's memory . A bitmap with ranks finds
+ * The labels of all components that have one, in one node's memory. A bitmap with ranks finds
  * them, which mostly stays in the processor's cache. Any number of threads may read it.
  */
 final class ComponentLabels implements Labels, BroadcastRead.Reader {
@@ -24,6 +24,7 @@ final class ComponentLabels implements Labels, BroadcastRead.Reader {
   private final NativeArray words;
 
   private final NativeArray labels;
+  private int labelled;
 
   ComponentLabels(Memory memory) {
     this.memory = memory;
@@ -43,11 +44,13 @@ final class ComponentLabels implements Labels, BroadcastRead.Reader {
         new SparseSlots(
             memory,
             SparseSlots.bounds(files, 1).mapToLong(Statistics.ColumnBounds::least).min().orElse(0));
-    components.add(files, 1);
+    // Places decide the order of an answer's rows, so they must not depend on that of the files.
+    components.addInOrder(files);
     words.reserve(components.slots() >> WORD_BITS);
     int[] places = new int[RowList.BLOCK_ROWS];
     forEachBlock((rows, count) -> mark(rows[0], count, places));
-    labels.reserve(rank());
+    labelled = rank();
+    labels.reserve(labelled);
     forEachBlock((rows, count) -> {
       find(rows[0], count, places);
       labels.scatter(places, count, rows[1]);
@@ -75,6 +78,11 @@ final class ComponentLabels implements Labels, BroadcastRead.Reader {
       before += Integer.bitCount(words.getInt(2 * word));
     }
     return before;
+  }
+
+  /** Their places are the numbers below this. */
+  int count() {
+    return labelled;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.accrete.runtime.components;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -21,6 +22,9 @@ final class SparseSlots implements AutoCloseable {
 
   /** For each page of the range, and one more for all other numbers, its first slot. */
   private final NativeArray pages;
+
+  /** For each page of slots, which page of the range it is. */
+  private int[] pagesBySlot = new int[1];
 
   private final long least;
   private int lastPage;
@@ -44,6 +48,17 @@ final class SparseSlots implements AutoCloseable {
     files.forEach(file -> markPages(file, columns));
   }
 
+  /** The same for the first column of all the files at once. Slots then rise with the numbers. */
+  void addInOrder(List<TableFile> files) {
+    add(files, 1);
+    for (int page = 0, used = 0; page < lastPage; page++) {
+      if (pages.getInt(page) > 0) {
+        pagesBySlot[++used] = page;
+        pages.setInt(page, used << PAGE_BITS);
+      }
+    }
+  }
+
   static Stream<Statistics.ColumnBounds> bounds(List<TableFile> files, int columns) {
     return files.stream()
         .flatMap(file ->
@@ -64,6 +79,10 @@ final class SparseSlots implements AutoCloseable {
       int page = (int) Objects.checkIndex((numbers[i] - least) >>> PAGE_BITS, lastPage);
       if (pages.getInt(page) == 0) {
         pages.setInt(page, slots);
+        if (slots >> PAGE_BITS == pagesBySlot.length) {
+          pagesBySlot = Arrays.copyOf(pagesBySlot, 2 * pagesBySlot.length);
+        }
+        pagesBySlot[slots >> PAGE_BITS] = page;
         slots = Math.addExact(slots, PAGE_SLOTS);
       }
     }
@@ -87,6 +106,21 @@ final class SparseSlots implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       found[i] += (int) (numbers[i] - least) & (PAGE_SLOTS - 1);
     }
+  }
+
+  /** The same, and says whether all the numbers have slots of their own. */
+  boolean findAll(long[] numbers, int count, int[] found) {
+    findSlots(numbers, count, found);
+    int lacking = 0;
+    for (int i = 0; i < count; i++) {
+      lacking |= found[i] - PAGE_SLOTS;
+    }
+    return lacking >= 0;
+  }
+
+  /** How far the slot's number is from the least. Slots follow the order in which files came. */
+  long offsetOf(int slot) {
+    return (long) pagesBySlot[slot >> PAGE_BITS] << PAGE_BITS | (slot & (PAGE_SLOTS - 1));
   }
 
   @Override

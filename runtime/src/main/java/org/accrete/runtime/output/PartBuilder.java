@@ -109,7 +109,7 @@ record PartBuilder(RunContext context, Optional<PiecewiseReduction.Pieces> piece
     if (schema.key().isEmpty()) {
       try (RunWriter writer =
           options.apply(RunWriter.unordered(store.types(), context, output).mostlyInHashOrder())) {
-        scans.forEach(scan -> scan.cursor(0, scan.size()).drainTo(writer));
+        scans.forEach(scan -> scan.drainByLabel(context, writer));
         return writer.finish();
       }
     }

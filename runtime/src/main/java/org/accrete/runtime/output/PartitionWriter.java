@@ -187,7 +187,9 @@ public final class PartitionWriter implements RunFlusher {
         tableOf(store),
         partition,
         rows,
-        0,
+        store.seal().orElseThrow().key().isEmpty()
+            ? scans.stream().mapToLong(scan -> scan.bytesToDrainByLabel(context)).sum()
+            : 0,
         timed(store, output -> builder.stream(store, scans, UnaryOperator.identity(), output)));
   }
 
