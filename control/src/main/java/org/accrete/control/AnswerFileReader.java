@@ -3,12 +3,12 @@ package org.accrete.control;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.storage.Storage;
-import org.accrete.storage.download.PartLease;
 
 /** Reads the bytes of a whole {@link AnswerFile}, wherever it is kept. */
 record AnswerFileReader(Storage storage, Scheduler scheduler) {

@@ -21,11 +21,11 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
-import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.BackgroundSync;
 import org.accrete.storage.files.DiskMonitor;
 import org.accrete.storage.files.LocalParts;
@@ -200,10 +200,7 @@ public final class Storage implements PartStorage {
     return outcome;
   }
 
-  /**
-   * Lends a part, wherever it is kept. Fails with an {@link java.io.IOException} if no node that
-   * can be reached has it.
-   */
+  @Override
   public CompletableFuture<PartLease> read(Part part) {
     CompletableFuture<PartLease> outcome = new CompletableFuture<>();
     io.post(() -> agent.read(part, outcome));

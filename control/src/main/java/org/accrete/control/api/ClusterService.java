@@ -10,9 +10,9 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.Part;
 import org.accrete.core.time.WorkPhases;
-import org.accrete.storage.download.PartLease;
 
 /**
  * What any node offers to clients. Safe for any thread, and never blocks.

@@ -17,6 +17,7 @@ import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.Reservation;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
@@ -26,7 +27,6 @@ import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.TableFile;
 import org.accrete.storage.Storage;
-import org.accrete.storage.download.PartLease;
 
 /**
  * Counts the distinct rows of small stored relations, for listings. A load keeps repeated rows,

@@ -44,11 +44,11 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.core.time.WorkPhases;
 import org.accrete.storage.Storage;
-import org.accrete.storage.download.PartLease;
 import org.accrete.storage.manifest.Manifest;
 
 /** The {@link ClusterService} of one node: rows go to and from storage, the rest to the leader. */

@@ -6,9 +6,9 @@ import java.util.Optional;
  * Replaces each cell by its component's number, or by its component's label. Both tables are
  * <em>broadcast</em>: every node reads all their parts, once for all its partitions.
  *
- * <p>The components of the cells that have contacts are numbered from 0, in the falling order of their
- * second greatest cells. Any other cell is a component by itself, whose number is {@link #alone}. So the
- * numbers depend only on which cells the contacts connect.
+ * <p>The components of the cells that have contacts are numbered from 0, in the falling order of
+ * their second greatest cells. Any other cell is a component by itself, whose number is {@link
+ * #alone}. So the numbers depend only on which cells the contacts connect.
  *
  * @param contacts a table of pairs of cells that lie in one component; absent if there are none
  * @param labels a table of components' numbers and their labels. The rows of other components are

@@ -1,5 +1,6 @@
 package org.accrete.core.storage;
 
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,14 @@ public interface PartStorage {
    * rotted since it was written, so the reader must verify what it reads.
    */
   Optional<MemorySegment> open(Part part);
+
+  /**
+   * Lends a part, wherever it is kept, and leaves nothing on this node's disk. Fails with an {@link
+   * IOException} if no node that can be reached has it.
+   */
+  default CompletableFuture<PartLease> read(Part part) {
+    return CompletableFuture.failedFuture(new IOException("this storage lends no parts"));
+  }
 
   /** The part failed a checksum. It is not opened again until it has been checked or replaced. */
   void suspect(Part part);

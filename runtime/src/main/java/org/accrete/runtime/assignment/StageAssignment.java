@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -90,10 +91,7 @@ public final class StageAssignment {
     broadcast =
         before == null
             ? new BroadcastTables(
-                order,
-                memory,
-                recentComponents,
-                (double) places.getOrDefault(self, 0) / Math.max(1, places.size()))
+                order, memory, recentComponents, byOwnerFrom(self, orders, places))
             : before.broadcast;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
     withStaleBackups = before == null ? ConcurrentHashMap.newKeySet() : before.withStaleBackups;
@@ -132,6 +130,16 @@ public final class StageAssignment {
     mayFire =
         order.rewinds().getLast().epoch() == orders.epoch()
             && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
+  }
+
+  /** Each node begins at its own place, or all would ask the same few holders at once. */
+  private static ToIntFunction<Part> byOwnerFrom(
+      NodeId self, ClusterOrders orders, Map<NodeId, Integer> places) {
+    return part -> {
+      NodeId owner = orders.placement().get(part.partitionAmong(orders.placement().size())).owner();
+      return Math.floorMod(
+          places.getOrDefault(owner, 0) - places.getOrDefault(self, 0), places.size());
+    };
   }
 
   /**

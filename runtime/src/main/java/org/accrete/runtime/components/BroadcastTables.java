@@ -1,5 +1,6 @@
 package org.accrete.runtime.components;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -7,9 +8,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
+import java.util.function.ToIntFunction;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Relabelling;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.port.StageOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +36,14 @@ public final class BroadcastTables {
 
   private final Map<Optional<Long>, BestSeeds> bestSeeds = new HashMap<>();
 
-  private final double firstFetched;
+  private final ToIntFunction<Part> turns;
 
   private int holders = 1;
 
-  /**
-   * The caller is its first holder. This node begins to fetch each table at that fraction of it.
-   */
+  /** The caller is its first holder. Parts are fetched in the order of their {@code turns}. */
   public BroadcastTables(
-      StageOrder order, Memory memory, RecentComponents recent, double firstFetched) {
-    this.firstFetched = firstFetched;
+      StageOrder order, Memory memory, RecentComponents recent, ToIntFunction<Part> turns) {
+    this.turns = turns;
     this.order = order;
     this.recent = recent;
     this.memory = memory;
@@ -83,7 +84,10 @@ public final class BroadcastTables {
   }
 
   private BroadcastFetch fetchOf(Optional<Long> table) {
-    return new BroadcastFetch(table.map(order.inputs()::get).orElse(List.of()), firstFetched);
+    return new BroadcastFetch(
+        table.map(order.inputs()::get).orElse(List.of()).stream()
+            .sorted(Comparator.comparingInt(turns))
+            .toList());
   }
 
   private <T extends BroadcastRead.Reader> boolean advance(

@@ -20,7 +20,7 @@ import org.accrete.core.table.TableFile;
  */
 final class CellComponents implements BroadcastRead.Reader {
   /** So many files touch nearly every page, and a little more room spares copying them all. */
-  private static final int FIRST_FILES = 16;
+  static final int FIRST_FILES = 16;
 
   private static final int SLOTS_PER_SPARE = 16;
 
@@ -41,11 +41,12 @@ final class CellComponents implements BroadcastRead.Reader {
   }
 
   @Override
-  public void add(List<TableFile> contacts) {
+  public boolean add(List<TableFile> contacts) {
     waiting.addAll(contacts);
     if (capacity > 0 || waiting.size() >= FIRST_FILES) {
       uniteWaiting();
     }
+    return waiting.isEmpty();
   }
 
   @Override

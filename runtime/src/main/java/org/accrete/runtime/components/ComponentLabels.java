@@ -10,8 +10,8 @@ import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 
 /**
- * The labels of all components that have one, in one node's memory. A bitmap with ranks finds
- * them, which mostly stays in the processor's cache. Any number of threads may read it.
+ * The labels of all components that have one, in one node's memory. A bitmap with ranks finds them,
+ * which mostly stays in the processor's cache. Any number of threads may read it.
  */
 final class ComponentLabels implements Labels, BroadcastRead.Reader {
   private static final int WORD_BITS = 5;
@@ -34,8 +34,9 @@ final class ComponentLabels implements Labels, BroadcastRead.Reader {
   }
 
   @Override
-  public void add(List<TableFile> more) {
+  public boolean add(List<TableFile> more) {
     files.addAll(more);
+    return false;
   }
 
   @Override

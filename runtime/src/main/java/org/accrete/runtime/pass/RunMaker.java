@@ -127,7 +127,7 @@ final class RunMaker extends TaskAttempt {
             task.partition(),
             stage.graph.fragmented(),
             files,
-            Optional.of(new BroadcastTables(stage.order, runs.memory(), none, 0)),
+            Optional.of(new BroadcastTables(stage.order, runs.memory(), none, _ -> 0)),
             scratch,
             runs.memory(),
             runs.symbols(),

@@ -4,49 +4,80 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.ArrayList;
+import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.IntPredicate;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.accrete.core.columns.RowBlock;
-import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
-import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.TableImage;
 import org.junit.jupiter.api.Test;
 
 final class BroadcastFetchTest {
-  private final TableImage image =
-      TableImage.unordered(
-          new RowBlock(List.of(Type.NUMBER), new long[][] {{7}}, 1, new SymbolDictionary()),
-          new NativeMemory());
+  private static final int MOST = BroadcastFetch.MOST_ASKED;
+
+  private final LentParts lent = new LentParts();
   private final List<Part> parts =
-      IntStream.range(0, 1200).mapToObj(partition -> image.part(1, partition, 0)).toList();
-  private final BroadcastFetch fetch = new BroadcastFetch(parts, 0.5);
-  private final List<Integer> asked = new ArrayList<>();
+      IntStream.range(0, 1200).mapToObj(partition -> lent.add(1, partition, 7, 8)).toList();
+  private final BroadcastFetch fetch = new BroadcastFetch(parts);
 
   @Test
-  void aNodeAsksForAFewPartsFromItsOwnPlaceOn() {
-    assertFalse(advance(_ -> false));
-    assertEquals(IntStream.range(600, 600 + BroadcastFetch.MOST_ASKED).boxed().toList(), asked);
+  void aNodeAsksForAFewPartsAndForMoreOnceHalfHaveCome() {
+    assertFalse(fetch.advance(lent.storage));
+    assertEquals(parts.subList(0, MOST), List.copyOf(lent.reads.keySet()));
+
+    lendUpTo(MOST / 2 - 1);
+    assertEquals(MOST, lent.reads.size());
+    lendUpTo(MOST / 2);
+    assertEquals(MOST + MOST / 2, lent.reads.size());
   }
 
   @Test
   void aLatePartHoldsUpNoOther() {
-    assertFalse(advance(partition -> partition != 601));
+    for (int round = 0; round < 30; round++) {
+      lent.lend(part -> part.partition() != 1);
+      assertFalse(fetch.advance(lent.storage));
+    }
     assertEquals(1199, fetch.takeArrived().size());
-    assertTrue(advance(_ -> true));
+    lent.lend(_ -> true);
+    assertTrue(fetch.advance(lent.storage));
     assertEquals(1, fetch.takeArrived().size());
-    assertEquals(List.of(601), asked);
+    assertEquals(List.of(), lent.demanded);
   }
 
-  private boolean advance(IntPredicate isHere) {
-    asked.clear();
-    return fetch.advance(part -> {
-      asked.add(part.partition());
-      return Optional.of(image.bytes()).filter(_ -> isHere.test(part.partition()));
-    });
+  @Test
+  void largePartsComeAFewAtATime() {
+    List<Part> large =
+        parts.stream()
+            .map(part -> new Part(1, part.partition(), 0, 1, BroadcastFetch.MOST_BYTES / 5, 0))
+            .toList();
+    assertFalse(new BroadcastFetch(large).advance(lent.storage));
+    assertEquals(5, lent.reads.size());
+  }
+
+  @Test
+  void aPartThatNobodyLendsIsDemanded() {
+    BroadcastFetch ofOne = new BroadcastFetch(parts.subList(0, 1));
+    assertFalse(ofOne.advance(lent.storage));
+    lent.reads.values().forEach(read -> read.completeExceptionally(new IOException("no holder")));
+
+    assertTrue(ofOne.advance(lent.storage));
+    assertEquals(parts.subList(0, 1), lent.demanded);
+  }
+
+  @Test
+  void closingGivesBackEveryLeaseAndEndsEveryRead() {
+    lendUpTo(0);
+    lendUpTo(10);
+    lent.lend(part -> part.partition() < 20);
+
+    fetch.close();
+
+    assertEquals(0, lent.openLeases);
+    assertTrue(lent.reads.values().stream().allMatch(CompletableFuture::isDone));
+  }
+
+  private void lendUpTo(int end) {
+    lent.lend(part -> part.partition() < end);
+    assertFalse(fetch.advance(lent.storage));
+    assertFalse(fetch.advance(lent.storage));
   }
 }

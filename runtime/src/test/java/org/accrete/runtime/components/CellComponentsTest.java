@@ -1,5 +1,6 @@
 package org.accrete.runtime.components;
 
+import static java.util.Collections.nCopies;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import java.util.Arrays;
@@ -22,7 +23,7 @@ final class CellComponentsTest {
   private final Random random = new Random(1);
 
   @Test
-  void componentsOfRandomContactsAreNumberedByTheirLeastCells() {
+  void componentsOfRandomContactsAreNumberedByTheirSecondGreatestCells() {
     for (int contacts : List.of(1, 100, 2_500, 3_500, 30_000)) {
       expectNumbered(contacts, _ -> random.nextInt(CELLS / 2) * 2, _ -> random.nextInt(CELLS) | 1);
     }
@@ -42,7 +43,8 @@ final class CellComponentsTest {
     long[] found = cellsOf(IntStream.range(0, CELLS));
     try (CellComponents components = new CellComponents(new NativeMemory())) {
       // The greater cells may come first, and so get the lesser slots.
-      components.add(List.of(file(lefts, rights, contacts - 1, contacts)));
+      components.add(
+          nCopies(CellComponents.FIRST_FILES, file(lefts, rights, contacts - 1, contacts)));
       components.add(List.of(file(lefts, rights, 0, contacts)));
       components.finish();
       components.replace(found, CELLS, new int[CELLS]);
@@ -71,12 +73,15 @@ final class CellComponentsTest {
       }
     }
     long[] numbers = cellsOf(IntStream.range(0, CELLS));
-    for (int cell = 0, components = 0; cell < CELLS; cell++) {
-      if (hasContact[cell]) {
-        numbers[cell] = least[cell] == cell ? components++ : numbers[least[cell]];
-      } else {
-        numbers[cell] = Relabelling.alone(numbers[cell]);
+    int[] met = new int[CELLS];
+    long[] byLeast = new long[CELLS];
+    for (int cell = CELLS - 1, components = 0; cell >= 0; cell--) {
+      if (++met[least[cell]] == 2) {
+        byLeast[least[cell]] = components++;
       }
+    }
+    for (int cell = 0; cell < CELLS; cell++) {
+      numbers[cell] = hasContact[cell] ? byLeast[least[cell]] : Relabelling.alone(numbers[cell]);
     }
     return numbers;
   }

@@ -59,7 +59,7 @@ final class StreamedPartTest {
             List.of(),
             List.of());
     BroadcastTables none =
-        new BroadcastTables(order, context.memory(), new RecentComponents(() -> 0), 0);
+        new BroadcastTables(order, context.memory(), new RecentComponents(() -> 0), _ -> 0);
     StreamedPart recipe = new StreamedPart(order, 0, 0, 1, none, context);
 
     stored.keySet().retainAll(recipe.inputs());

@@ -24,6 +24,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Reservation;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
@@ -31,7 +32,6 @@ import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
 import org.accrete.server.rpc.HedgedRpc;
 import org.accrete.server.rpc.RpcChannel;
-import org.accrete.storage.download.PartLease;
 
 /**
  * Reads rows of a part where the part is. A client spreads its pages over the nodes, and each would

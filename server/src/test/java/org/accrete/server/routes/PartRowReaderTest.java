@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +16,8 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.Part;
-import org.accrete.storage.download.PartLease;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +51,9 @@ class PartRowReaderTest {
     List<Object> suspected = new ArrayList<>();
     try (Arena arena = Arena.ofShared();
         FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      PartLease cut = lease(channel.map(FileChannel.MapMode.READ_ONLY, 0, PART.bytes(), arena));
+      PartLease cut =
+          new PartLease(
+              channel.map(FileChannel.MapMode.READ_ONLY, 0, PART.bytes(), arena), () -> {});
       channel.truncate(0);
       ClusterService service =
           LoneRoutes.leader((_, method, arguments) ->
@@ -71,11 +72,5 @@ class PartRowReaderTest {
           "being copied", assertThrows(Refusal.class, () -> reader.read(range)).getMessage());
     }
     assertEquals(List.of(PART), suspected);
-  }
-
-  private static PartLease lease(MemorySegment bytes) throws ReflectiveOperationException {
-    var constructor = PartLease.class.getDeclaredConstructor(MemorySegment.class, Runnable.class);
-    constructor.setAccessible(true);
-    return constructor.newInstance(bytes, (Runnable) () -> {});
   }
 }

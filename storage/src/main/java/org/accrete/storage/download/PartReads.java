@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
 import org.jspecify.annotations.Nullable;

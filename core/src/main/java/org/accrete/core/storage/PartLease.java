@@ -1,4 +1,4 @@
-package org.accrete.storage.download;
+package org.accrete.core.storage;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +12,7 @@ public final class PartLease implements AutoCloseable {
   private final Runnable release;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  PartLease(MemorySegment bytes, Runnable release) {
+  public PartLease(MemorySegment bytes, Runnable release) {
     this.bytes = bytes;
     this.release = release;
   }
