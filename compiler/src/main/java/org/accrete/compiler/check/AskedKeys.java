@@ -57,7 +57,7 @@ public final class AskedKeys {
   public static Program restrict(Program written) {
     Program program = written;
     for (Stratum ordered : written.strata().reversed()) {
-      if (ordered.isOrdered()) {
+      if (ordered.isOrdered() && StepOrder.of(ordered, written::relation).isEmpty()) {
         Stratum current =
             program.strata().stream()
                 .filter(each -> each.relations().contains(ordered.relations().getFirst()))

@@ -1,8 +1,11 @@
 package org.accrete.compiler.check;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
@@ -98,18 +101,22 @@ public final class Checker {
     List<Relation> relations = declarations.relations();
     DependencyGraph dependencies = new DependencyGraph(relations, rules);
     List<Stratum> strata = dependencies.strata();
+    Map<String, StepOrder> stepped = new HashMap<>();
     for (Stratum stratum : strata) {
-      KeyOrder.of(stratum, declarations::relation)
-          .ifPresent(order ->
-              stratum
-                  .rules()
-                  .forEach(rule ->
-                      errors.collect(() -> dependencies.checkOrdered(rule, order, sourceMap))));
+      StepOrder.of(stratum, declarations::relation)
+          .ifPresentOrElse(
+              order -> stratum.relations().forEach(name -> stepped.put(name, order)),
+              () -> checkOrdered(stratum, dependencies));
     }
     errors.stopIfAny();
 
     for (Rule rule : rules) {
-      errors.collect(() -> Monotonicity.check(rule, declarations, dependencies, sourceMap));
+      StepOrder steps = stepped.get(rule.head().relation());
+      Predicate<Literal.Atom> isGrowing =
+          steps == null
+              ? atom -> dependencies.isRecursive(rule, atom.relation())
+              : steps.growingAtoms(rule.head(), rule.body())::contains;
+      errors.collect(() -> Monotonicity.check(rule, declarations, isGrowing, sourceMap));
     }
     errors.stopIfAny();
     strata.stream()
@@ -142,6 +149,25 @@ public final class Checker {
     return statements.stream().anyMatch(Statement.Only.class::isInstance)
         ? UnneededInputs.remove(whole, statements)
         : whole;
+  }
+
+  /** If a column looks like a counter, a refusal says why the recursion is not one by steps. */
+  private void checkOrdered(Stratum stratum, DependencyGraph dependencies) {
+    KeyOrder order = KeyOrder.of(stratum, declarations::relation).orElse(null);
+    if (order == null
+        || stratum.rules().stream().allMatch(rule -> order.circularRead(rule).isEmpty())) {
+      return;
+    }
+    if (CounterSearch.in(stratum, declarations::relation).orElse(null)
+        instanceof CounterSearch.Obstacle(Literal place, String reason, String remedy)) {
+      errors.collect(() -> {
+        throw sourceMap.of(place).error("cannot stratify by steps: " + reason, remedy);
+      });
+      return;
+    }
+    for (Rule rule : stratum.rules()) {
+      errors.collect(() -> dependencies.checkOrdered(rule, order, sourceMap));
+    }
   }
 
   private void checkUnlimited(String recursive) {

@@ -16,7 +16,7 @@ import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
 
 /** Which relations each one reads, and so which are recursive together and in what order. */
-final class DependencyGraph {
+public final class DependencyGraph {
   private final List<Rule> rules;
   private final Map<String, Set<String>> reads = new LinkedHashMap<>();
   private final List<List<String>> components;
@@ -36,6 +36,11 @@ final class DependencyGraph {
         componentOf.put(relation, index);
       }
     }
+  }
+
+  /** The relations must include all that the rules read. */
+  public static List<Stratum> strataOf(List<Relation> relations, List<Rule> rules) {
+    return new DependencyGraph(relations, rules).strata();
   }
 
   /** Whether a relation that the rule reads depends on the rule's head in turn. */

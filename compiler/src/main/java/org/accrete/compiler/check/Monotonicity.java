@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
@@ -34,22 +35,28 @@ final class Monotonicity {
 
   private final Rule rule;
   private final Declarations declarations;
-  private final DependencyGraph dependencies;
+  private final Predicate<Literal.Atom> isGrowing;
   private final SourceMap sourceMap;
   private final Set<Term.Variable> bound = new HashSet<>();
   private final Map<Term.Variable, Dependence> improving = new HashMap<>();
 
   private Monotonicity(
-      Rule rule, Declarations declarations, DependencyGraph dependencies, SourceMap sourceMap) {
+      Rule rule,
+      Declarations declarations,
+      Predicate<Literal.Atom> isGrowing,
+      SourceMap sourceMap) {
     this.rule = rule;
     this.declarations = declarations;
-    this.dependencies = dependencies;
+    this.isGrowing = isGrowing;
     this.sourceMap = sourceMap;
   }
 
   static void check(
-      Rule rule, Declarations declarations, DependencyGraph dependencies, SourceMap sourceMap) {
-    Monotonicity check = new Monotonicity(rule, declarations, dependencies, sourceMap);
+      Rule rule,
+      Declarations declarations,
+      Predicate<Literal.Atom> isGrowing,
+      SourceMap sourceMap) {
+    Monotonicity check = new Monotonicity(rule, declarations, isGrowing, sourceMap);
     List<Literal> others = new ArrayList<>();
     List<Term> joined = new ArrayList<>();
     for (Literal literal : rule.body()) {
@@ -73,7 +80,7 @@ final class Monotonicity {
   private List<Term> read(Literal.Atom atom) {
     Relation relation = declarations.relation(atom.relation());
     List<Term> matched = new ArrayList<>(atom.arguments());
-    if (relation.mark().improves() && dependencies.isRecursive(rule, atom.relation())) {
+    if (relation.mark().improves() && isGrowing.test(atom)) {
       Term value = matched.removeLast();
       Dependence dependence = new Dependence(ValueDirection.of(relation.mark()), relation, value);
       if (!(value instanceof Term.Variable variable)

@@ -22,6 +22,7 @@ import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
+import org.accrete.compiler.planner.lowering.StepRules;
 import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -43,7 +44,9 @@ final class LogicalPlan {
   private final List<Relation> sorted;
   private final LogicalProgram named;
   private final Tombstones tombstones;
+  private final List<String> disabledPasses;
   private final List<OrderedRecursion> ordered = new ArrayList<>();
+  private final List<SteppedRecursion> stepped = new ArrayList<>();
 
   LogicalPlan(Program program, PlanningContext context) {
     this(program, context, List.of());
@@ -51,21 +54,20 @@ final class LogicalPlan {
 
   /** Without some passes, besides those that the program disables. */
   LogicalPlan(Program program, PlanningContext context, List<String> leftOut) {
-    this.context = context;
-    sorted = program.relations().stream().filter(SortPlanner::isSorted).toList();
-    // Assertions come first, so that one which fails does so early.
-    List<String> answers =
-        program.relations().stream()
-            .filter(Relation::isRequired)
-            .sorted(Comparator.comparing(relation -> relation.assertion().isEmpty()))
-            .map(Relation::name)
-            .toList();
-    lowered = ProgramLowering.lower(program, answers, context);
+    this(
+        ProgramLowering.lower(program, required(program), context),
+        program.relations().stream().filter(SortPlanner::isSorted).toList(),
+        Lists.concat(program.disabledPasses(), leftOut));
+  }
+
+  LogicalPlan(ProgramLowering.Lowered lowered, List<Relation> sorted, List<String> disabledPasses) {
+    this.lowered = lowered;
+    this.sorted = sorted;
+    this.disabledPasses = disabledPasses;
+    context = statistics().context();
     optimized =
         Optimizer.optimize(
-            lowered.program(),
-            statistics(),
-            Optimizer.passesWithout(Lists.concat(program.disabledPasses(), leftOut)));
+            lowered.program(), statistics(), Optimizer.passesWithout(disabledPasses));
     named = StructuralIdentity.assign(optimized.program());
     if (context.saving().isPresent()) {
       statistics().update(named);
@@ -77,17 +79,28 @@ final class LogicalPlan {
       LogicalPlan other, Map<String, RelationStats> inputs, PlanningContext context) {
     this.context = context;
     sorted = other.sorted;
+    disabledPasses = other.disabledPasses;
     lowered =
         new ProgramLowering.Lowered(
             other.lowered.program(),
             inputs,
             other.statistics().copyFor(inputs, context),
             other.rules(),
-            other.lowered.orders());
+            other.lowered.orders(),
+            other.lowered.stepped());
     optimized =
         new Optimizer.Result(other.optimized.program(), other.optimized.rulesToCheck(), List.of());
     named = other.named;
     tombstones = new Tombstones(inputs.values(), context);
+  }
+
+  /** Assertions come first, so that one which fails does so early. */
+  private static List<String> required(Program program) {
+    return program.relations().stream()
+        .filter(Relation::isRequired)
+        .sorted(Comparator.comparing(relation -> relation.assertion().isEmpty()))
+        .map(Relation::name)
+        .toList();
   }
 
   /** A copy that is only good for {@link #at}, since it lets go of the inputs' samples. */
@@ -199,6 +212,10 @@ final class LogicalPlan {
       recursion.enter(program);
       ordered.add(recursion);
     }
+    for (StepRules rules : lowered.stepped()) {
+      stepped.add(new SteppedRecursion(rules, disabledPasses, worklist));
+      stepped.getLast().enter(program);
+    }
     ViewMaintenance.enter(
         named, statistics(), worklist, stratum -> StratumRegistrar.enter(stratum, worklist));
     for (Relation relation : sorted) {
@@ -218,6 +235,11 @@ final class LogicalPlan {
   /** The ordered recursions as one of its worklists plans them, each after those that it reads. */
   List<OrderedRecursion> orderedIn(Worklist worklist) {
     return ordered.stream().filter(each -> each.isIn(worklist)).toList();
+  }
+
+  /** The same for the recursions by steps. */
+  List<SteppedRecursion> steppedIn(Worklist worklist) {
+    return stepped.stream().filter(each -> each.isIn(worklist)).toList();
   }
 
   private boolean mayFail(Rule rule) {

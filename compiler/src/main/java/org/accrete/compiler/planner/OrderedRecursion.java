@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.check.KeyOrder;
+import org.accrete.compiler.check.StepOrder;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.LogicalProgram;
@@ -15,6 +16,7 @@ import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.query.Cancellation;
 
@@ -99,11 +101,19 @@ final class OrderedRecursion {
       return worklist.need(answer).isEmpty()
           ? CheckResult.PENDING
           : CheckResult.of(
-              Optional.of(report.reason(worklist.context().table(answer).statistics())));
+              Optional.of(
+                  report.reason(worklist.context().table(answer).statistics()) + whyNotBySteps()));
     } else if (isReported()) {
       throw new IllegalStateException("a countdown waits, though no cycle keeps it waiting");
     }
     return CheckResult.CLEARED;
+  }
+
+  private String whyNotBySteps() {
+    List<String> names = order.relations().stream().map(Relation::name).toList();
+    return StepOrder.whyNot(new Stratum(names, order.rules(), true), order::relation)
+        .map(reason -> " The recursion cannot go by steps either, since " + reason + ".")
+        .orElse("");
   }
 
   /** Empty while some layer has yet to be found. */

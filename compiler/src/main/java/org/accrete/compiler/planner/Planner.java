@@ -11,8 +11,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.LogicalProgram;
-import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.RuleLowering;
 import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
@@ -73,10 +71,11 @@ public final class Planner {
     Worklist worklist = save.map(SavePlanner::worklist).orElseGet(plan::worklist);
     BooleanSupplier goal = goal(plan, worklist, save);
     // A check reads whole relations, which are far cheaper to have once their deltas are finished.
-    if (save.filter(SavePlanner::continues).isPresent() && !goal.getAsBoolean()) {
+    boolean isRefreshed = save.filter(SavePlanner::continues).isPresent();
+    if (isRefreshed && !goal.getAsBoolean()) {
       return run(program, plan, worklist, goal);
     }
-    Optional<NextAction> checking = checkForErrors(program, plan, worklist, goal);
+    Optional<NextAction> checking = checkForErrors(program, plan, worklist, goal, isRefreshed);
     if (checking.isPresent()) {
       return checking.get();
     }
@@ -156,7 +155,11 @@ public final class Planner {
    * not to blame.
    */
   private static Optional<NextAction> checkForErrors(
-      Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
+      Program program,
+      LogicalPlan plan,
+      Worklist worklist,
+      BooleanSupplier goal,
+      boolean isRefreshed) {
     if (program.disabledPasses().contains(Program.ERROR_CHECKS)) {
       return Optional.empty();
     }
@@ -170,6 +173,7 @@ public final class Planner {
     List<Rule> beingChecked = new ArrayList<>();
     List<OrderedRecursion> ordered = plan.orderedIn(worklist);
     List<OrderedRecursion> unchecked = new ArrayList<>(ordered);
+    List<SteppedRecursion> stepped = plan.steppedIn(worklist);
     for (Rule rule : plan.rules()) {
       List<CheckResult> verdicts = new ArrayList<>();
       if (!unchecked.isEmpty() && unchecked.getFirst().has(rule)) {
@@ -178,21 +182,21 @@ public final class Planner {
           verdicts.add(recursion.verdict());
         }
       }
-      if (reported.contains(rule.number())
-          || (cleared
-              && verdicts.stream().allMatch(CheckResult.CLEARED::equals)
-              && unwitnessed.contains(rule.number()))) {
+      boolean isSuspect =
+          reported.contains(rule.number())
+              || (cleared
+                  && verdicts.stream().allMatch(CheckResult.CLEARED::equals)
+                  && unwitnessed.contains(rule.number()));
+      if (isSuspect && stepped.stream().noneMatch(each -> each.checks(rule))) {
         ordered.stream()
             .filter(each -> each.has(rule))
             .forEach(OrderedRecursion::needAllThatRulesRead);
-        LogicalProgram check = ErrorCheck.of(rule, plan.statistics());
-        StratumRegistrar.enter(check, worklist);
-        verdicts.add(
-            worklist
-                .need(check.answers().getFirst())
-                .map(stats -> CheckResult.of(ErrorCheck.verdict(rule, stats)))
-                .orElse(CheckResult.PENDING));
+        verdicts.add(CheckResult.ofRule(rule, plan.statistics(), worklist));
       }
+      // A refresh has by now derived each recursion that it needs, if its inputs have changed.
+      stepped.stream()
+          .filter(each -> each.endsWith(rule) && !(isRefreshed && each.isNeeded()))
+          .forEach(each -> verdicts.add(each.verdict()));
       for (CheckResult verdict : verdicts) {
         Optional<String> reason = verdict.failure();
         if (cleared && reason.isPresent() && worklist.needAll(plan.fallibleInputsOf(rule))) {
@@ -216,6 +220,11 @@ public final class Planner {
   /** Runs what has been needed so far, and drops only what the answers do not need either. */
   private static NextAction run(
       Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
+    Optional<String> stuck =
+        plan.steppedIn(worklist).stream().flatMap(each -> each.failure().stream()).findFirst();
+    if (stuck.isPresent() && !worklist.hasWork()) {
+      return new NextAction.Fail(stuck.get());
+    }
     StageBuilder builder = worklist.stage();
     StagePlan stage = builder.plan();
     var _ = goal.getAsBoolean();

@@ -75,6 +75,9 @@ final class QueryExplainer {
         return text.toString();
       }
       StageBuilder stage = worklist.stage();
+      if (plan.steppedIn(worklist).stream().anyMatch(each -> each.finishedSteps() > 1)) {
+        break;
+      }
       text.append("\nstage ").append(number).append(": ");
       text.append(new StagePrinter(program, stage).render());
       seal(stage);

@@ -19,7 +19,6 @@ import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.incremental.Maintenance;
 import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.compiler.planner.incremental.SavedIdentities;
-import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.order.SortPlanner;
@@ -28,9 +27,7 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
-import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Derivation;
-import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
@@ -142,10 +139,7 @@ final class SavePlanner {
 
   /** Until it is recorded, the tables that showed it are kept. Says whether it is. */
   private boolean record(String reason) {
-    Definition marker =
-        new Definition(
-            GIVEN_UP + reason, List.of(Type.NUMBER), Merge.SET, new Definition.Free(), List.of());
-    if (worklist.need(worklist.define(marker.stored())).isPresent()) {
+    if (worklist.needMark(GIVEN_UP + reason)) {
       return true;
     }
     context

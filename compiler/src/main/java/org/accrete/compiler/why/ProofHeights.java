@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.accrete.compiler.check.StepOrder;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -27,6 +28,7 @@ final class ProofHeights {
 
   private final RewrittenProgram program;
   private final Stratum stratum;
+  private final Optional<StepOrder> steps;
 
   /** By relation, the name of the heights of the rows that bodies read. */
   private final Map<String, String> ofRows = new HashMap<>();
@@ -37,6 +39,7 @@ final class ProofHeights {
   ProofHeights(RewrittenProgram program, Stratum stratum) {
     this.program = program;
     this.stratum = stratum;
+    steps = StepOrder.of(stratum, program::original);
     for (String name : stratum.relations()) {
       Relation relation = program.original(name);
       String rows = declare(name, relation.readTypes());
@@ -64,7 +67,7 @@ final class ProofHeights {
   void addInstances(Literal.Atom instances, Literal.Atom head, List<Literal> body) {
     List<Literal> conditions = new ArrayList<>(List.of(instances));
     List<Term> heights = new ArrayList<>();
-    for (Literal.Atom premise : premises(body)) {
+    for (Literal.Atom premise : premises(head, body)) {
       heights.add(Literals.counter("height" + heights.size()));
       conditions.add(ofRow(premise, heights.getLast()));
     }
@@ -100,7 +103,7 @@ final class ProofHeights {
   /** The conditions under which all of an instance's premises are lower than its head. */
   List<Literal> descends(Literal.Atom head, List<Literal> body) {
     List<Literal> conditions = new ArrayList<>();
-    for (Literal.Atom premise : premises(body)) {
+    for (Literal.Atom premise : premises(head, body)) {
       Term lower = Literals.counter("height" + conditions.size());
       conditions.add(ofRow(premise, lower));
       conditions.add(Literals.test(lower, ScalarOperator.LESS, HEIGHT));
@@ -133,7 +136,7 @@ final class ProofHeights {
     Term before = Literals.counter("before");
     Term.Variable round = Literals.counter("round");
     for (Rule rule : stratum.rules()) {
-      List<Literal.Atom> premises = premises(rule.body());
+      List<Literal.Atom> premises = premises(rule.head(), rule.body());
       List<Literal> body = new ArrayList<>(Lists.plus(rule.body(), wanted.apply(rule.head())));
       premises.forEach(premise -> program.rule(wanted.apply(premise), body));
       body.replaceAll(each ->
@@ -160,8 +163,11 @@ final class ProofHeights {
     return merges ? Literals.key(row.arguments()) : row.arguments();
   }
 
-  private List<Literal.Atom> premises(List<Literal> body) {
-    return Literals.atomsOf(stratum.relations(), body);
+  /** What a recursion by steps reads once it is finished cannot rest on the head. */
+  List<Literal.Atom> premises(Literal.Atom head, List<Literal> body) {
+    return steps
+        .map(order -> order.growingAtoms(head, body))
+        .orElseGet(() -> Literals.atomsOf(stratum.relations(), body));
   }
 
   private static Term next(Term height) {

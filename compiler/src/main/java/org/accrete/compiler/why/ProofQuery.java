@@ -54,6 +54,11 @@ final class ProofQuery {
   /** An aggregate's groups, and all the matches of its body in those. */
   private record Grouped(Literal.Atom groups, List<Literal> body, Literal.Atom matches) {}
 
+  /** The conditions that the instances of a rule must meet. */
+  private interface Reading {
+    List<Literal> of(Literal.Atom head, List<Literal> body);
+  }
+
   private static final Term ANY = Literals.counter("any");
 
   private final RewrittenProgram program;
@@ -102,7 +107,9 @@ final class ProofQuery {
       return;
     }
     List<Candidates> all =
-        stratum.rules().stream().map(rule -> candidates(rule, this::asked, each -> each)).toList();
+        stratum.rules().stream()
+            .map(rule -> candidates(rule, this::asked, (_, body) -> body))
+            .toList();
     walk(stratum, chooseOne(all), members(stratum, all, this::asked, _ -> List.of()), this::asked);
   }
 
@@ -112,8 +119,10 @@ final class ProofQuery {
     ProofHeights heights = new ProofHeights(program, stratum);
     UnaryOperator<Literal.Atom> cone = row -> helper("cone", row);
     UnaryOperator<Literal.Atom> used = row -> helper("used", row);
-    UnaryOperator<List<Literal>> reading =
-        inRounds ? body -> withSupersededRows(body, stratum, heights) : withFinalRows(stratum);
+    Reading reading =
+        inRounds
+            ? (head, body) -> withSupersededRows(head, body, heights)
+            : withFinalRows(stratum, heights);
 
     rows.forEach(row -> program.rule(cone.apply(row), List.of(asked(row))));
     List<Candidates> all =
@@ -164,8 +173,7 @@ final class ProofQuery {
   }
 
   /** The instances of the rule that derive a wanted row, or give a value to a wanted count. */
-  private Candidates candidates(
-      Rule rule, UnaryOperator<Literal.Atom> wanted, UnaryOperator<List<Literal>> reading) {
+  private Candidates candidates(Rule rule, UnaryOperator<Literal.Atom> wanted, Reading reading) {
     List<Literal> named = Literals.withNamedArguments(Lists.plus(rule.body(), rule.head()), "");
     Literal.Atom head = (Literal.Atom) named.getLast();
     List<Literal> body = named.subList(0, named.size() - 1);
@@ -180,33 +188,32 @@ final class ProofQuery {
         program.derive(
             "instances_" + head.relation(),
             Literals.variables(List.of(), body),
-            Lists.concat(List.of(wanted.apply(row)), reading.apply(body))));
+            Lists.concat(List.of(wanted.apply(row)), reading.of(head, body))));
   }
 
   /** Adds to a body what a linear search demands of it, and writes the rules of the base rows. */
-  private UnaryOperator<List<Literal>> withFinalRows(Stratum stratum) {
-    Function<List<Literal>, List<Literal.Atom>> premises =
-        body -> Literals.atomsOf(stratum.relations(), body);
+  private Reading withFinalRows(Stratum stratum, ProofHeights heights) {
     List<Rule> rules = stratum.rules();
     if (!search.linear()
-        || rules.stream().allMatch(rule -> premises.apply(rule.body()).size() <= 1)
+        || rules.stream().allMatch(rule -> heights.premises(rule.head(), rule.body()).size() <= 1)
         || rules.stream().anyMatch(rule -> markOf(rule.head()) == Relation.Mark.COUNT)) {
-      return body -> body;
+      return (_, body) -> body;
     }
     rules.stream()
-        .filter(rule -> premises.apply(rule.body()).isEmpty())
+        .filter(rule -> heights.premises(rule.head(), rule.body()).isEmpty())
         .forEach(rule -> program.rule(helper("base", rule.head()), rule.body()));
-    return body ->
+    return (head, body) ->
         Lists.concat(
-            body, premises.apply(body).stream().skip(1).map(row -> helper("base", row)).toList());
+            body,
+            heights.premises(head, body).stream().skip(1).map(row -> helper("base", row)).toList());
   }
 
   private static List<Literal> withSupersededRows(
-      List<Literal> body, Stratum stratum, ProofHeights heights) {
+      Literal.Atom head, List<Literal> body, ProofHeights heights) {
+    List<Literal.Atom> premises = heights.premises(head, body);
     return IntStream.range(0, body.size())
         .mapToObj(at ->
-            body.get(at) instanceof Literal.Atom atom
-                    && stratum.relations().contains(atom.relation())
+            body.get(at) instanceof Literal.Atom atom && premises.contains(atom)
                 ? heights.ofRow(atom, Literals.counter("round" + at))
                 : body.get(at))
         .toList();

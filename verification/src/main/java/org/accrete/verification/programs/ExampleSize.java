@@ -14,6 +14,8 @@ public enum ExampleSize {
   COMPONENTS(4_000_000, 3_000),
   /** A random recursion that aggregates and negates along the links of a few dozen keys. */
   TREES(1_000_000, 3_000),
+  /** A random recursion by steps over a graph of a few vertices. */
+  STEPS(2_000_000, 3_000),
   /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 

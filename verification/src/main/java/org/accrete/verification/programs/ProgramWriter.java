@@ -34,14 +34,14 @@ final class ProgramWriter {
           case DEEP -> ClassicProgram.ALL;
           case BRITTLE -> ClassicProgram.BRITTLE;
           case COMPONENTS -> ClassicProgram.COMPONENTS;
-          case SMALL, LARGE, TREES -> List.of();
+          case SMALL, LARGE, TREES, STEPS -> List.of();
         };
     if (size == ExampleSize.TREES) {
       OrderedProgramWriter ordered = new OrderedProgramWriter(random);
-      ProgramWriter writer = new ProgramWriter(random, dialect, 1);
-      writer.lines.add(ordered.text());
-      writer.inputs.putAll(ordered.inputs());
-      return writer;
+      return new ProgramWriter(random, dialect, 1).with(ordered.text(), ordered.inputs());
+    } else if (size == ExampleSize.STEPS) {
+      SteppedProgramWriter stepped = new SteppedProgramWriter(random, dialect);
+      return new ProgramWriter(random, dialect, 1).with(stepped.text(), stepped.inputs());
     }
     if (!classics.isEmpty()) {
       boolean brittle =
@@ -69,6 +69,12 @@ final class ProgramWriter {
           .forEach(shape -> writer.lines.add(new QuestionWriter(random, shape).question()));
     }
     return writer;
+  }
+
+  private ProgramWriter with(String text, Map<String, List<List<Value>>> rows) {
+    lines.add(text);
+    inputs.putAll(rows);
+    return this;
   }
 
   /** A program whose inputs are the given outputs of another. */

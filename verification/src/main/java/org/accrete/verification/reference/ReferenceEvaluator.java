@@ -8,10 +8,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.check.AskedKeys;
 import org.accrete.compiler.check.KeyOrder;
+import org.accrete.compiler.check.StepOrder;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -28,9 +30,12 @@ import org.accrete.core.rows.Ordering;
  *
  * <p>A stratum that aggregates or negates its own relations is evaluated again and again, each time
  * with those reading the result of the time before. That knows nothing of keys, and comes to rest
- * if they have no forbidden cycle.
+ * if they have no forbidden cycle. A recursion by steps is evaluated likewise, all its steps at
+ * once and with its rules as they are written, so that nothing here knows a step's number.
  */
 public final class ReferenceEvaluator {
+  private static final String EARLIER = "earlier ";
+
   private final Map<String, DerivedRows> relations = new HashMap<>();
   private final StepBudget budget;
 
@@ -108,6 +113,10 @@ public final class ReferenceEvaluator {
 
   /** Says whether the stratum has a result that is free of faults. */
   private boolean derive(Stratum stratum, Program program) {
+    StepOrder steps = StepOrder.of(stratum, program::relation).orElse(null);
+    if (steps != null) {
+      return deriveAllSteps(stratum, steps);
+    }
     KeyOrder order = KeyOrder.of(stratum, program::relation).orElse(null);
     if (order == null) {
       return saturate(stratum, new BodySolver(this::contents, budget))
@@ -125,12 +134,53 @@ public final class ReferenceEvaluator {
           .forEach(name -> relations.put(name, Objects.requireNonNull(given.get(name)).copy()));
       boolean sound =
           saturate(stratum, new BodySolver(this::contents, new BodySolver(before::get, budget)));
-      if (stratum.relations().stream()
-          .allMatch(name ->
-              contents(name).rows().equals(Objects.requireNonNull(before.get(name)).rows()))) {
+      if (!differ(stratum.relations(), before)) {
         return sound;
       }
     }
+  }
+
+  /** Each round gets at least one more step right. Only the last has no wrong rows. */
+  private boolean deriveAllSteps(Stratum stratum, StepOrder order) {
+    publish(stratum);
+    Map<String, DerivedRows> given = Map.copyOf(relations);
+    List<Rule> rules = stratum.rules().stream().map(rule -> readingEarlier(rule, order)).toList();
+    while (true) {
+      boolean sound = true;
+      boolean changed = false;
+      for (List<String> part : order.parts()) {
+        Map<String, DerivedRows> before = Map.copyOf(relations);
+        part.forEach(name -> relations.put(name, Objects.requireNonNull(given.get(name)).copy()));
+        Function<String, DerivedRows> reading =
+            name ->
+                name.startsWith(EARLIER)
+                    ? Objects.requireNonNull(before.get(name.substring(EARLIER.length())))
+                    : contents(name);
+        List<Rule> own =
+            rules.stream().filter(rule -> part.contains(rule.head().relation())).toList();
+        sound &= saturate(new Stratum(part, own, true), new BodySolver(reading, budget));
+        changed |= differ(part, before);
+      }
+      if (!changed) {
+        return sound;
+      }
+    }
+  }
+
+  /** All but the atoms of its own step and part then read the result of the round before. */
+  private static Rule readingEarlier(Rule rule, StepOrder order) {
+    List<Literal.Atom> growing = order.growingAtoms(rule.head(), rule.body());
+    List<Literal> body =
+        rule.body().stream()
+            .map(each -> growing.contains(each) ? each : each.onRelations(name -> EARLIER + name))
+            .toList();
+    return new Rule(rule.number(), rule.position(), rule.text(), rule.head(), body);
+  }
+
+  private boolean differ(List<String> names, Map<String, DerivedRows> before) {
+    return names.stream()
+        .anyMatch(
+            name -> !contents(name).rows().equals(Objects.requireNonNull(before.get(name)).rows()));
   }
 
   /** Says whether the fixpoint is free of faults. */

@@ -20,6 +20,13 @@ import org.accrete.verification.reference.Value;
  * @param input a list of weighted edges if it ends in {@code .e}, and otherwise of neighbours
  */
 record Graphalytics(String program, String input, String answer, boolean directed, long source) {
+  private static final String PAGERANK = "pagerank";
+
+  /**
+   * LDBC allows ten times as much. Its answers took more steps, or a damping in single precision.
+   */
+  private static final double RANK_TOLERANCE = 1e-5;
+
   static List<Graphalytics> all() {
     List<Graphalytics> all = new ArrayList<>();
     Map<String, String> programs =
@@ -35,12 +42,16 @@ record Graphalytics(String program, String input, String answer, boolean directe
         all.add(new Graphalytics(program, example + ".e", answer, directed, directed ? 1 : 2));
       }
     });
+    all.add(new Graphalytics(PAGERANK, "pr/dir-input", "pr/dir-output", true, 1));
+    all.add(new Graphalytics(PAGERANK, "pr/undir-input", "pr/undir-output", false, 1));
     return all;
   }
 
-  /** The library's program, for weights that are decimals. */
+  /** The library's program, for weights that are decimals, and with LDBC's number of steps. */
   String text() throws IOException {
-    return Library.text(program).replaceAll("(weight|length): number", "$1: float");
+    return Library.text(program)
+        .replaceAll("(weight|length): number", "$1: float")
+        .replace("iterations: number = 20", "iterations: number = " + (directed ? 14 : 26));
   }
 
   RelationRows given() throws IOException {
@@ -50,8 +61,10 @@ record Graphalytics(String program, String input, String answer, boolean directe
     for (String[] fields : RealData.lines("graphalytics/" + input, " ")) {
       long from = Long.parseLong(fields[0]);
       double weight = weighted ? Double.parseDouble(fields[2]) : 1;
-      // A vertex with no neighbours is still a component.
-      rows.add("edge", from, from, weight);
+      if (!program.equals(PAGERANK)) {
+        // A vertex with no neighbours is still a component.
+        rows.add("edge", from, from, weight);
+      }
       for (String neighbour : Arrays.copyOfRange(fields, 1, weighted ? 2 : fields.length)) {
         rows.add("edge", from, Long.parseLong(neighbour), weight);
         if (!directed) {
@@ -71,7 +84,7 @@ record Graphalytics(String program, String input, String answer, boolean directe
       assertEquals(
           expected,
           Objects.requireNonNullElse(actual.remove(fields[0]), 0x1p63),
-          expected * 1e-9,
+          expected * (program.equals(PAGERANK) ? RANK_TOLERANCE : 1e-9),
           "vertex " + fields[0]);
     }
     assertEquals(Map.of(), actual);

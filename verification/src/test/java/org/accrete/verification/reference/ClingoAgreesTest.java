@@ -72,6 +72,20 @@ final class ClingoAgreesTest {
     }
   }
 
+  /** So do steps. */
+  @Test
+  void onRandomRecursionsBySteps() {
+    long compared =
+        LongStream.range(0, 40)
+            .parallel()
+            .filter(seed ->
+                compare(
+                    Example.draw(new SeededRandom(seed), Dialect.PORTABLE, ExampleSize.STEPS),
+                    seed))
+            .count();
+    assertTrue(compared >= 30, "only " + compared + " programs could be compared");
+  }
+
   @Test
   void onHundredsOfRandomPrograms() {
     long compared = LongStream.range(0, SEEDS).parallel().filter(ClingoAgreesTest::compare).count();

@@ -69,6 +69,14 @@ class DerivationsTest {
   }
 
   @Test
+  void onRandomRecursionsBySteps() {
+    int first = Integer.getInteger("why.first", 0);
+    IntStream.range(first, first + Integer.getInteger("why.count", 3))
+        .parallel()
+        .forEach(seed -> explainSomeRows(seed, ExampleSize.STEPS));
+  }
+
+  @Test
   void aSumAlongATreeIsFollowedToItsLeaves() {
     String totals =
         """

@@ -152,11 +152,15 @@ class OrderedRecursionsAgreeTest {
 
   @Test
   void onRandomPrograms() {
+    checkRandomPrograms(ExampleSize.TREES);
+  }
+
+  static void checkRandomPrograms(ExampleSize size) {
     int first = Integer.getInteger("ordered.first", 0);
     List<String> failures =
         IntStream.range(first, first + Integer.getInteger("ordered.count", 16))
             .parallel()
-            .mapToObj(OrderedRecursionsAgreeTest::failureOf)
+            .mapToObj(seed -> failureOf(seed, size))
             .flatMap(Optional::stream)
             .sorted(Comparator.comparingInt(String::length))
             .toList();
@@ -168,17 +172,16 @@ class OrderedRecursionsAgreeTest {
                 + String.join("\n", failures.stream().limit(4).toList()));
   }
 
-  private static Optional<String> failureOf(int seed) {
+  private static Optional<String> failureOf(int seed, ExampleSize size) {
     try {
       SeededRandom random = new SeededRandom(seed);
-      Example drawn = Example.draw(random, Dialect.WHOLE, ExampleSize.TREES);
+      Example drawn = Example.draw(random, Dialect.WHOLE, size);
       String pragmas =
           Optimizer.PASSES.stream()
               .filter(_ -> seed % 3 == 0 && random.chance(0.3))
               .map(pass -> ".pragma \"disable-passes\" \"" + pass.name() + "\"\n")
               .collect(Collectors.joining());
-      PlansAgreeTest.check(
-          Example.of(drawn.text() + pragmas, drawn.inputs(), ExampleSize.TREES), seed);
+      PlansAgreeTest.check(Example.of(drawn.text() + pragmas, drawn.inputs(), size), seed);
       return Optional.empty();
     } catch (AssertionError e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);

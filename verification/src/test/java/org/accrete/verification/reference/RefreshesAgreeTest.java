@@ -66,6 +66,15 @@ class RefreshesAgreeTest {
             check(Example.draw(new SeededRandom(seed), Dialect.WHOLE, ExampleSize.TREES), seed));
   }
 
+  @Test
+  void onRandomRecursionsBySteps() {
+    int first = Integer.getInteger("refreshes.first", 0);
+    IntStream.range(first, first + Integer.getInteger("refreshes.count", 4))
+        .parallel()
+        .forEach(seed ->
+            check(Example.draw(new SeededRandom(seed), Dialect.WHOLE, ExampleSize.STEPS), seed));
+  }
+
   /** The append ends the proof that ids are unique, so the refresh has another plan. */
   @Test
   void aSumAlongTreesIsRefreshedFromItsSavedRows() {

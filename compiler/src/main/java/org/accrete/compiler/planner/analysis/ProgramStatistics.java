@@ -169,6 +169,10 @@ public final class ProgramStatistics {
     List<Integer> key = definition.groupColumns();
     double[] distinct = new double[definition.sealedTypes().size()];
     double rows = 0;
+    if (definition.method() instanceof Definition.BySteps(List<String> reads)) {
+      rows = largest(reads);
+      Arrays.fill(distinct, rows);
+    }
     for (Clause clause : definition.clauses()) {
       JoinEstimate estimate = estimate(clause.body());
       rows += Math.min(estimate.rows(), estimate.distinct(clause.head().at(key)));

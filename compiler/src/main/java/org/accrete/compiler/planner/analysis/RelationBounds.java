@@ -249,6 +249,8 @@ final class RelationBounds {
       int groups = countdown.groupColumns();
       columns.subList(groups, columns.size()).clear();
       definition.sealedTypes().stream().skip(groups).map(Interval::of).forEach(columns::add);
+    } else if (definition.method() instanceof Definition.BySteps) {
+      return new ArrayList<>(definition.types().stream().map(Interval::of).toList());
     } else if (definition.method() instanceof Definition.Quantile(int groups, _)) {
       boolean isFinite = columns.getLast().isFinite();
       columns.subList(groups, columns.size()).clear();

@@ -57,6 +57,14 @@ public record Definition(
   public record CountedDown(Countdown countdown) implements Method {}
 
   /**
+   * The relation belongs to a recursion by steps, and has no clauses until those have ended. It
+   * then has at least the rows that its readers need.
+   *
+   * @param reads the recursion's relations, and the finished ones that its steps read
+   */
+  public record BySteps(List<String> reads) implements Method {}
+
+  /**
    * Each vertex gets the best label among the seeds of its connected component. The clauses derive
    * the same by propagation, and are used if the operator turns out not to apply or not to pay. All
    * three relations may begin with further key columns, each value of which is a graph of its own.
@@ -165,9 +173,11 @@ public record Definition(
 
   /** The relations that its method reads, besides those in its clauses. */
   public List<String> operands() {
-    return method instanceof Components operator
-        ? Lists.plus(operator.seeds().stream().toList(), operator.links())
-        : List.of();
+    return switch (method) {
+      case Components operator -> Lists.plus(operator.seeds().stream().toList(), operator.links());
+      case BySteps(List<String> reads) -> reads;
+      default -> List.of();
+    };
   }
 
   public List<String> relationsRead() {

@@ -70,6 +70,7 @@ public record ProgramPrinter(ToIntFunction<String> arities) {
           notes.add(
               "%s of these rows, grouped by the first %d, once a group has them all"
                   .formatted(lowerCase(countdown.function()), countdown.groupColumns()));
+      case Definition.BySteps _ -> notes.add("derived step by step");
       case Definition.PreviousRound _ -> notes.add("read as of the previous round");
       case Definition.Components operator ->
           notes.add(

@@ -142,7 +142,7 @@ final class OrderedLowering {
         .toList();
   }
 
-  private static Rule rule(Literal.Atom head, List<Literal> body) {
+  static Rule rule(Literal.Atom head, List<Literal> body) {
     return new Rule(Clause.NO_RULE, new SourcePosition("", 0, 0), "", head, body);
   }
 

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.accrete.compiler.check.AskedKeys;
 import org.accrete.compiler.check.KeyOrder;
+import org.accrete.compiler.check.StepOrder;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
@@ -49,22 +50,29 @@ public final class ProgramLowering {
   private final Set<String> readLater = new HashSet<>();
   private final List<Stratum> needed = new ArrayList<>();
   private final List<KeyOrder> orders = new ArrayList<>();
+  private final List<StepRules> stepped = new ArrayList<>();
 
   /**
    * A logical program, with what it is planned from.
    *
    * @param inputs the rows of each relation that the logical program does not define
    * @param rules those that the answers depend on, each after those that it reads
-   * @param orders of the ordered recursions among them
+   * @param orders of the recursions among them that are ordered by keys
+   * @param stepped those that go by steps
    */
   public record Lowered(
       LogicalProgram program,
       Map<String, RelationStats> inputs,
       ProgramStatistics statistics,
       List<Rule> rules,
-      List<KeyOrder> orders) {}
+      List<KeyOrder> orders,
+      List<StepRules> stepped) {}
 
-  private ProgramLowering(Program written, List<String> answers, PlanningContext context) {
+  private ProgramLowering(
+      Program written,
+      List<String> answers,
+      Map<String, RelationStats> finished,
+      PlanningContext context) {
     Program program = AskedKeys.restrict(written);
     this.context = context;
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
@@ -78,10 +86,14 @@ public final class ProgramLowering {
             .flatMap(rule -> LiteralTranslator.of(rule).body().relations())
             .filter(name -> !stratum.relations().contains(name))
             .forEach(readLater::add);
-        stratum
-            .relations()
-            .forEach(
-                name -> addInput(relation(name), stratum, facts.getOrDefault(name, List.of())));
+        for (String name : stratum.relations()) {
+          RelationStats rows = finished.get(name);
+          if (rows == null) {
+            addInput(relation(name), stratum, facts.getOrDefault(name, List.of()));
+          } else {
+            inputs.put(name, rows);
+          }
+        }
       }
     }
   }
@@ -89,11 +101,20 @@ public final class ProgramLowering {
   /** Just the {@link Lowered#inputs}. */
   public static Map<String, RelationStats> inputs(
       Program program, List<String> answers, PlanningContext context) {
-    return new ProgramLowering(program, answers, context).inputs;
+    return new ProgramLowering(program, answers, Map.of(), context).inputs;
   }
 
   public static Lowered lower(Program program, List<String> answers, PlanningContext context) {
-    ProgramLowering lowering = new ProgramLowering(program, answers, context);
+    return lower(program, answers, Map.of(), context);
+  }
+
+  /** The same, where these relations have been derived already. */
+  static Lowered lower(
+      Program program,
+      List<String> answers,
+      Map<String, RelationStats> finished,
+      PlanningContext context) {
+    ProgramLowering lowering = new ProgramLowering(program, answers, finished, context);
     ProgramStatistics statistics = new ProgramStatistics(lowering.inputs, context);
     RelationNames names = new RelationNames("lowered");
     List<Definition> definitions = new ArrayList<>();
@@ -106,7 +127,7 @@ public final class ProgramLowering {
     }
     List<Rule> rules =
         lowering.needed.reversed().stream()
-            .flatMap(each -> each.rules().stream())
+            .flatMap(each -> Lists.concat(lowering.schedulesOf(each), each.rules()).stream())
             .filter(rule -> !AskedKeys.isAskedKeys(rule.head().relation()))
             .toList();
     return new Lowered(
@@ -114,7 +135,38 @@ public final class ProgramLowering {
         lowering.inputs,
         statistics,
         rules,
-        lowering.orders);
+        lowering.orders,
+        lowering.stepped);
+  }
+
+  private List<Rule> schedulesOf(Stratum stratum) {
+    return stepped.stream()
+        .filter(each -> each.order().contains(stratum.relations().getFirst()))
+        .flatMap(each -> each.schedules().stream())
+        .toList();
+  }
+
+  private List<Definition> lowerStepped(Stratum stratum, StepOrder order, LoweringScope scope) {
+    List<Rule> readers =
+        needed.stream()
+            .takeWhile(each -> !each.equals(stratum))
+            .flatMap(each -> each.rules().stream())
+            .toList();
+    StepRules rules = new StepRules(order, scope, this::copiesOfGiven, readers);
+    stepped.add(rules);
+    var method = new Definition.BySteps(Lists.concat(stratum.relations(), rules.inputs()));
+    for (Relation each : order.relations()) {
+      scope.define(
+          new Definition(each.name(), each.readTypes(), Merge.SET, form(each), List.of(), method));
+    }
+    return scope.definitions();
+  }
+
+  private List<Clause> copiesOfGiven(Relation relation) {
+    String given = givenName(relation.name());
+    return inputs.containsKey(given)
+        ? List.of(Clause.copying(relation.name(), given, relation.types()))
+        : List.of();
   }
 
   private List<Definition> lowerOrdered(Stratum stratum, LoweringScope scope) {
@@ -143,16 +195,15 @@ public final class ProgramLowering {
 
   private List<Definition> lower(Stratum stratum, LoweringScope scope) {
     if (stratum.isOrdered()) {
-      return lowerOrdered(stratum, scope);
+      return StepOrder.of(stratum, this::relation)
+          .map(order -> lowerStepped(stratum, order, scope))
+          .orElseGet(() -> lowerOrdered(stratum, scope));
     }
     Map<String, List<Rule>> rules =
         stratum.rules().stream().collect(groupingBy(rule -> rule.head().relation()));
     for (String name : Lists.without(stratum.relations(), inputs.keySet())) {
       Relation relation = relation(name);
-      List<Clause> clauses = new ArrayList<>();
-      if (inputs.containsKey(givenName(name))) {
-        clauses.add(Clause.copying(name, givenName(name), relation.types()));
-      }
+      List<Clause> clauses = new ArrayList<>(copiesOfGiven(relation));
       for (Rule rule : rules.getOrDefault(name, List.of())) {
         clauses.addAll(
             new RuleLowering(LiteralTranslator.of(rule), scope, RuleLowering.Mode.DERIVE)

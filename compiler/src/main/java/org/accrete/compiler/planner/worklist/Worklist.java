@@ -29,9 +29,11 @@ import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
@@ -136,6 +138,20 @@ public final class Worklist {
    */
   public void defineByPlan(String name, Consumer<StageBuilder> layout) {
     handPlanned.put(name, layout);
+  }
+
+  /** Has relations sealed by the keys that this reader needs, though it is not yet defined. */
+  public void expect(Definition reader) {
+    keys.addReader(reader);
+  }
+
+  /**
+   * Needs an empty table, whose name records something for later stages. Says whether it exists.
+   */
+  public boolean needMark(String name) {
+    Definition mark =
+        new Definition(name, List.of(Type.NUMBER), Merge.SET, new Definition.Free(), List.of());
+    return need(define(mark.stored())).isPresent();
   }
 
   public void give(RelationStats stats) {
@@ -273,6 +289,11 @@ public final class Worklist {
 
   private AccessPathEnumerator accessPaths(Job job, IndexCatalogue available) {
     return new AccessPathEnumerator(job.inputs(), available, context.partitions(), job.clauses());
+  }
+
+  /** Whether anything that was needed can be derived now. */
+  public boolean hasWork() {
+    return !jobs.isEmpty() || !handPlanned.isEmpty() || !indexes.requested().isEmpty();
   }
 
   public StageBuilder stage() {

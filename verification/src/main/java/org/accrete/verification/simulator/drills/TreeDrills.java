@@ -84,7 +84,7 @@ final class TreeDrills {
     cluster.finish(query);
   }
 
-  private static void injectAny(DrillCluster cluster) {
+  static void injectAny(DrillCluster cluster) {
     SeededRandom random = cluster.random();
     FaultType fault = random.oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
     long nanos = fault == FaultType.PAUSE ? DrillCluster.EVICTING_PAUSE : 2 * SECOND;
