@@ -22,6 +22,12 @@ public final class CostModel {
    */
   static final double ROW_NANOS = 150;
 
+  /**
+   * For each row that a pass serves, pulls or writes. Fitted to the forest's load, and with the
+   * bytes of its ranges, whose simulated frames are nearly all headers.
+   */
+  static final double PASS_ROW_NANOS = 140;
+
   /** Guessed, for each unit of work that any other agent reports, and for a wake-up. */
   static final double MESSAGE_NANOS = 10_000;
 

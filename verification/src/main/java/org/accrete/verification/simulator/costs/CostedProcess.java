@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.costs;
 
+import org.accrete.runtime.pass.PassEngine;
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
@@ -113,7 +114,12 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
 
   @Override
   public Runnable start(String name, Agent agent) {
-    AgentThread thread = new AgentThread(agent, name.startsWith("worker"));
+    AgentThread thread = 
+        new AgentThread(
+            agent,
+            name.startsWith("worker")
+                ? CostModel.ROW_NANOS
+                : name.startsWith(PassEngine.THREAD_PREFIX) ? CostModel.PASS_ROW_NANOS : 0);
     thread.wake();
     return thread::wake;
   }
@@ -231,15 +237,18 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
   /** Plays the thread of one agent. */
   private final class AgentThread {
     private final Agent agent;
-    private final boolean isWorker;
+
+    /** It is 0 unless the agent's units of work are rows. */
+    private final double rowNanos;
+
     private boolean asleep = true;
     private boolean woken;
     private long sleepsUntil;
     private long alarmAt = Long.MAX_VALUE;
 
-    AgentThread(Agent agent, boolean isWorker) {
+    AgentThread(Agent agent, double rowNanos) {
       this.agent = agent;
-      this.isWorker = isWorker;
+      this.rowNanos = rowNanos;
     }
 
     void wake() {
@@ -251,7 +260,7 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
     }
 
     private void stepAfter(double nanos) {
-      processors.spend(isWorker ? Use.COMPUTING : Use.UPKEEP, nanos, () -> process.run(this::step));
+      processors.spend(rowNanos > 0 ? Use.COMPUTING : Use.UPKEEP, nanos, () -> process.run(this::step));
     }
 
     private void step() {
@@ -260,7 +269,7 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
       int work = agent.step();
       writeBehind(before);
       if (work > 0 || woken) {
-        double each = isWorker ? costs.scale() * CostModel.ROW_NANOS : CostModel.MESSAGE_NANOS;
+        double each = rowNanos > 0 ? costs.scale() * rowNanos : CostModel.MESSAGE_NANOS;
         stepAfter(work * each);
       } else {
         asleep = true;
