@@ -116,7 +116,7 @@ final class StorageAgent implements Agent {
       reads.advance();
       repair.advance(monitor.usage(), stagesAreRunning, io.nanos());
       fetcher.advance();
-      downloads.advance(stagesAreRunning || !uploads.isIdle());
+      downloads.advance(stagesAreRunning, !uploads.isIdle());
       gc.advance();
       if (monitor.hasJustRefusedAPart()) {
         gc.dropCheckpointedRuns();

@@ -140,6 +140,19 @@ class StandInTest {
   }
 
   @Test
+  void anExcusedReplicaGoesOnBeforeTheCommitUnlessAStageRuns() {
+    for (Map<Long, Long> stages : List.of(Map.<Long, Long>of(), Map.of(1L, 1L))) {
+      part = cluster.invent(CHUNKS * CHUNK_BYTES);
+      cluster.node(1).storage.identifyStages(stages);
+      slow.add(id(1));
+      assertFalse(cluster.await(cluster.publish(0, part)).holders().contains(id(1)));
+      slow.clear();
+      cluster.runFor(10);
+      assertEquals(stages.isEmpty(), cluster.holders(part).contains(1));
+    }
+  }
+
+  @Test
   void aTrickleEndsAfterTwoMinutesHoweverBusyTheNodeIs() {
     part = cluster.invent(10 * CHUNKS * CHUNK_BYTES);
     slow.add(id(1));

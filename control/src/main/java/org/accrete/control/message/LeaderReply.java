@@ -104,12 +104,14 @@ public sealed interface LeaderReply {
    *
    * @param unknown the tasks whose runs it holds, and whose summaries it is to send
    * @param directories those of which it lacks the latest version
+   * @param stillMade the tables whose copies from this node nobody is waiting for yet
    */
   record PassTasks(
       List<DealtTask> start,
       List<PassTask> cancel,
       List<PassTask> unknown,
-      List<RunDirectory> directories)
+      List<RunDirectory> directories,
+      List<Long> stillMade)
       implements LeaderReply {}
 
   record Load(LoadStatus status) implements LeaderReply {}

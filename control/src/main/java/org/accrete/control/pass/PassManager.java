@@ -166,7 +166,11 @@ public final class PassManager {
         dealer.deal(node, open, now).stream().map(this::withSlices).toList(),
         cancelled,
         unknown,
-        directories);
+        directories,
+        open.stream()
+            .filter(board -> dealer.goesOnWithoutCopiesOf(node, board))
+            .map(board -> board.table)
+            .toList());
   }
 
   /** Those of rules come first, since the others may be waiting for them. */

@@ -165,6 +165,7 @@ public final class PassRunner {
       engine.setTold(tasks.unknown(), false);
       hasNews |= !tasks.unknown().isEmpty();
       engine.learn(tasks.directories());
+      engine.setMadeElsewhere(tasks.stillMade());
       engine.start(tasks.start());
     }
   }

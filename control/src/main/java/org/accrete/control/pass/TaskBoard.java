@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -105,6 +106,7 @@ final class TaskBoard {
   private final Deque<Long> makingMillis = new ArrayDeque<>();
   private double usualMakingMillis = Double.POSITIVE_INFINITY;
   private final Map<NodeId, Long> heardAtMillis = new HashMap<>();
+  private boolean hasSoundMakers;
   private long finished;
   private long finishedMillis;
   private long finishedWorkMillis;
@@ -261,6 +263,17 @@ final class TaskBoard {
             .sorted()
             .toArray();
     usualMakingMillis = millis.length == 0 ? Double.POSITIVE_INFINITY : millis[millis.length / 2];
+    hasSoundMakers =
+        attempts.values().stream()
+            .map(Map::values)
+            .filter(task -> task.stream().noneMatch(each -> each.status.step() == Step.COPYING))
+            .flatMap(Collection::stream)
+            .anyMatch(each -> each.isMaking() && !isSlow(each));
+  }
+
+  /** Whether, at the last review, some part was still being made at about the usual pace. */
+  boolean hasSoundMakers() {
+    return hasSoundMakers;
   }
 
   /** Whether the attempt has run for long enough to show that it is far slower than most. */

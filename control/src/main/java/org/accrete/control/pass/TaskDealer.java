@@ -115,7 +115,7 @@ final class TaskDealer {
             boards.stream().filter(board -> sizeOfTasks(board) == size).toList(),
             switch (size) {
               case TINY -> PLACES_FOR_TINY_TASKS;
-              case SMALL, LARGE -> Math.max(FEWEST_PLACES, workers);
+              case SMALL, LARGE -> places(workers);
               case SCAN -> workers;
             },
             nowMillis,
@@ -123,6 +123,16 @@ final class TaskDealer {
       }
     }
     return dealt;
+  }
+
+  /** Whether the pass would end no sooner if the parts that the node has made had their copies. */
+  boolean goesOnWithoutCopiesOf(NodeId node, TaskBoard board) {
+    int workers = state.view().findLive(node).map(each -> each.identity().workers()).orElse(0);
+    return board.hasSoundMakers() && board.attemptsOf(node).size() < 2 * places(workers);
+  }
+
+  private static int places(int workers) {
+    return Math.max(FEWEST_PLACES, workers);
   }
 
   private Size sizeOfTasks(TaskBoard board) {

@@ -3,8 +3,10 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.MadePart;
 import org.accrete.control.state.Members;
@@ -51,6 +53,30 @@ class PassesTest {
     report(0, 2);
     report(1, 2);
     assertEquals(List.of(part(2)), made().parts());
+  }
+
+  @Test
+  void nobodyWaitsForCopiesWhileAnotherPartIsBeingMade() {
+    assertEquals(List.of(table), stillMadeBeside(PassStatus.Step.WRITING));
+    assertEquals(List.of(), stillMadeBeside(PassStatus.Step.STARVED));
+    assertEquals(List.of(), stillMadeBeside(PassStatus.Step.COPYING));
+  }
+
+  /** What node 1 is told while node 0 has one attempt at this step, and all others are copying. */
+  private List<Long> stillMadeBeside(PassStatus.Step step) {
+    List<PassStatus.Attempt> attempts = new ArrayList<>();
+    for (int partition = 0; partition < cluster.state().view().placement().size(); partition++) {
+      attempts.add(
+          new PassStatus.Attempt(
+              new PassTask(table, partition, 0),
+              partition == 0 ? step : PassStatus.Step.COPYING,
+              0.9,
+              Set.of()));
+    }
+    cluster.reportPasses(Members.id(0), new PassStatus(attempts, List.of(), List.of(), List.of()));
+    cluster.pass(200);
+    PassStatus idle = new PassStatus(List.of(), List.of(), List.of(), List.of());
+    return cluster.reportPasses(Members.id(1), idle).stillMade();
   }
 
   private long beginPass() {

@@ -39,8 +39,8 @@ public interface PartStorage {
   CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);
 
   /**
-   * Names the tables of which this node is still making parts. Nobody waits yet for the copies of
-   * their earlier parts, so a replica that lags is given longer.
+   * Names the tables of which parts are still being made, here or elsewhere. Nobody waits yet for
+   * the copies of their earlier parts, so a replica that lags is given longer.
    */
   default void stillMaking(Set<Long> tables) {}
 

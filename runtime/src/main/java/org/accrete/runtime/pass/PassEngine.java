@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.DealtTask;
@@ -44,6 +45,8 @@ public final class PassEngine {
 
   /** Requests for passes that this node has yet to hear of. */
   private final Deque<Early> early = new ArrayDeque<>();
+
+  private List<Long> madeElsewhere = List.of();
 
   /** {@code onNews} is run when the leader should hear the {@link #status} at once. */
   public PassEngine(PassContext context, Runnable onNews) {
@@ -100,6 +103,11 @@ public final class PassEngine {
     }
   }
 
+  /** Takes the leader's word on the tables of which other nodes are still making parts. */
+  public synchronized void setMadeElsewhere(List<Long> tables) {
+    madeElsewhere = tables;
+  }
+
   /** Notes whether the leader has the summaries of these tasks. If not, it is told them again. */
   public synchronized void setTold(List<PassTask> tasks, boolean told) {
     tasks.forEach(task -> stageOf(task.table()).ifPresent(stage -> stage.setTold(task, told)));
@@ -144,9 +152,11 @@ public final class PassEngine {
     context
         .storage()
         .stillMaking(
-            makers.values().stream()
-                .filter(TaskAttempt::isAtWork)
-                .map(maker -> maker.status().task().table())
+            Stream.concat(
+                    madeElsewhere.stream().filter(passes::containsKey),
+                    makers.values().stream()
+                        .filter(TaskAttempt::isAtWork)
+                        .map(maker -> maker.status().task().table()))
                 .collect(Collectors.toSet()));
   }
 

@@ -136,6 +136,10 @@ public final class Download {
     return Optional.ofNullable(source);
   }
 
+  boolean hasSeveralHolders() {
+    return holders.size() > 1;
+  }
+
   boolean hasSource() {
     return source != null && awaitsSickSince.isEmpty();
   }

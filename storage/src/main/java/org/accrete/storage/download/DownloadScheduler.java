@@ -20,9 +20,10 @@ import org.accrete.storage.message.StorageIo;
  *
  * <p>Each source has an equal share of a window, so that a slow one cannot hold it all.
  *
- * <p>A node that has been excused from a part was slow a moment ago, and whatever runs next waits
- * for it. So while it has any other work, it fetches such parts at a trickle, for two minutes at
- * most.
+ * <p>A node that has been excused from a part was slow a moment ago, and any query waits for it. So
+ * beside a query it fetches such parts only after their commit, and at a trickle for two minutes.
+ * Otherwise it goes on, behind the copies that somebody waits for. The slowest node's copies end a
+ * load, so whatever time it spends idle before the commit is added after it.
  *
  * <p>An owner has no stand-in, so while it is offered a part, its other offers get small windows.
  */
@@ -35,7 +36,10 @@ public final class DownloadScheduler {
 
   private static final int BESIDE_OWNED_CHUNKS = 4;
 
-  private static final int EXCUSED_WINDOW_CHUNKS = 16;
+  /** Several parts' worth, so that one arrives while another is synced. */
+  private static final int EXCUSED_WINDOW_CHUNKS = 48;
+
+  private static final int EXCUSED_BESIDE_OTHERS_CHUNKS = 8;
 
   /** By then a machine's speed has little to do with what it was. */
   private static final long LONGEST_TRICKLE_NANOS = 120 * SECOND;
@@ -85,8 +89,8 @@ public final class DownloadScheduler {
     all().forEach(Download::nodesChanged);
   }
 
-  /** {@code isBusy} says whether this node has other work than downloads. */
-  public void advance(boolean isBusy) {
+  /** {@code isSending} says whether this node is publishing parts of its own. */
+  public void advance(boolean stagesAreRunning, boolean isSending) {
     List<Download> all = all();
     for (Download download : all) {
       if (view.isGarbage(download.part())) {
@@ -96,7 +100,11 @@ public final class DownloadScheduler {
     List<Download> excused =
         all.stream().filter(each -> each.priority() == Priority.EXCUSED).toList();
     all.removeAll(excused);
-    advanceExcused(excused, isBusy || all.stream().anyMatch(Download::hasSource));
+    List<Download> moving = all.stream().filter(Download::hasSource).toList();
+    advanceExcused(
+        excused,
+        stagesAreRunning || moving.stream().anyMatch(each -> each.priority() == Priority.DEMANDED),
+        isSending || !moving.isEmpty());
     // Offered parts take turns, or one that only queued here would seem to its publisher to lag.
     all.sort(
         Comparator.comparing(Download::priority)
@@ -148,18 +156,21 @@ public final class DownloadScheduler {
     return download.priority() == Priority.OFFERED && view.owns(view.partitionOf(download.part()));
   }
 
-  private void advanceExcused(List<Download> excused, boolean isBusy) {
+  private void advanceExcused(List<Download> excused, boolean besideQuery, boolean besideCopies) {
     long now = io.nanos();
     if (excused.stream().noneMatch(each -> view.isCommitted(each.part()))) {
       trickleSinceNanos = now;
     }
-    boolean trickles = isBusy && now - trickleSinceNanos < LONGEST_TRICKLE_NANOS;
+    boolean trickles = besideQuery && now - trickleSinceNanos < LONGEST_TRICKLE_NANOS;
     long price = trickles ? NANOS_PER_EXCUSED_CHUNK : NANOS_PER_REPAIR_CHUNK;
-    excusedPaidNanos = now - Math.min(now - excusedPaidNanos, EXCUSED_WINDOW_CHUNKS * price);
-    int free = EXCUSED_WINDOW_CHUNKS - excused.stream().mapToInt(Download::window).sum();
+    int most = besideQuery || besideCopies ? EXCUSED_BESIDE_OTHERS_CHUNKS : EXCUSED_WINDOW_CHUNKS;
+    excusedPaidNanos = now - Math.min(now - excusedPaidNanos, most * price);
+    int free = most - excused.stream().mapToInt(Download::window).sum();
     for (Download download : excused) {
-      // Until the commit, the sources are busy with copies that somebody waits for.
-      long affordable = view.isCommitted(download.part()) ? (now - excusedPaidNanos) / price : 0;
+      // While only its publisher has a part, that is busy with the copies that somebody waits for.
+      boolean isDue =
+          view.isCommitted(download.part()) || (!besideQuery && download.hasSeveralHolders());
+      long affordable = isDue ? (now - excusedPaidNanos) / price : 0;
       int asked = download.advance((int) Math.min(free, affordable));
       excusedPaidNanos += asked * price;
       free -= asked;

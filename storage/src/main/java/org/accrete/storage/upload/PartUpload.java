@@ -36,8 +36,8 @@ import org.accrete.storage.message.StorageMessage.Role;
  * <p>A replica that lags gets a stand-in, and is excused: it fetches the part when it has time to
  * spare. The owner never does, because the next reader would then wait for it.
  *
- * <p>A stand-in costs a further transfer, and most replicas that lag catch up. So while the
- * publisher makes further parts of the table, only one that lags for long is replaced.
+ * <p>A stand-in costs a further transfer, and most replicas that lag catch up. So while further
+ * parts of the table are being made, only one that lags for long is replaced.
  */
 public final class PartUpload {
   /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
@@ -52,7 +52,7 @@ public final class PartUpload {
   /** A larger part leaves its publisher once, and the first to store it passes it on. */
   private static final int MOST_CHUNKS_SENT_TO_ALL = 32;
 
-  /** For so long a replica may lag while the publisher has other parts to make. */
+  /** For so long a replica may lag while other parts are being made. */
   private static final long PATIENCE_NANOS = 30 * SECOND;
 
   private final StorageIo io;

@@ -1,6 +1,5 @@
 package org.accrete.verification.simulator.costs;
 
-import org.accrete.runtime.pass.PassEngine;
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
@@ -16,6 +15,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.runtime.pass.PassEngine;
 import org.accrete.verification.simulator.costs.SharedProcessors.Use;
 import org.accrete.verification.simulator.world.SimulatedProcess;
 
@@ -114,7 +114,7 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
 
   @Override
   public Runnable start(String name, Agent agent) {
-    AgentThread thread = 
+    AgentThread thread =
         new AgentThread(
             agent,
             name.startsWith("worker")
@@ -260,7 +260,8 @@ public final class CostedProcess implements Scheduler, Hardware, Network {
     }
 
     private void stepAfter(double nanos) {
-      processors.spend(rowNanos > 0 ? Use.COMPUTING : Use.UPKEEP, nanos, () -> process.run(this::step));
+      processors.spend(
+          rowNanos > 0 ? Use.COMPUTING : Use.UPKEEP, nanos, () -> process.run(this::step));
     }
 
     private void step() {
