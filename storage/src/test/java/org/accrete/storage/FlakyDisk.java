@@ -23,6 +23,7 @@ final class FlakyDisk implements Disk {
   static final int PAGE_BYTES = 4096;
 
   final Set<String> unsynced = new TreeSet<>();
+  final Set<String> uncached = new TreeSet<>();
   final Path root;
   boolean full;
 
@@ -51,6 +52,11 @@ final class FlakyDisk implements Disk {
   FlakyDisk(Path root) throws IOException {
     this.root = root;
     this.real = new FileDisk(root);
+  }
+
+  @Override
+  public void uncache(String name) {
+    uncached.add(name);
   }
 
   @Override

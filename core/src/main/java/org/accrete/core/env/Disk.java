@@ -38,6 +38,9 @@ public interface Disk {
    */
   MemorySegment map(String name) throws IOException;
 
+  /** A hint that nobody will read the synced file soon, so that others may have its cache. */
+  default void uncache(String name) {}
+
   long size(String name) throws IOException;
 
   /** How much more may be written. It never waits for the disk. */

@@ -63,8 +63,9 @@ final class WireWriter {
     return size;
   }
 
+  /** A message that ends in a large array fills the buffer exactly, and is not copied again. */
   byte[] toBytes() {
-    return Arrays.copyOf(bytes, size);
+    return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
   }
 
   private void reserve(int length) {

@@ -57,11 +57,11 @@ public final class ExternalSort implements AutoCloseable {
 
   private void add(RowCursor rows, RowMerge merge) {
     rows.drainTo((columns, count) -> add(columns, count, merge));
-    room.resize(sorter.bytes());
+    room.resize(sorter.heldBytes());
   }
 
   private void flushIfLarge(RowMerge merge) {
-    room.resize(sorter.bytes());
+    room.resize(sorter.heldBytes());
     // However small the share is, the runs must be few enough to merge at once.
     if ((room.isOverShare() && sorter.size() > (long) context.limits().batchRows() * runs.size())
         || sorter.size() >= context.limits().runRows() / 2) {

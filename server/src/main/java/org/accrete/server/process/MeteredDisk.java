@@ -90,6 +90,11 @@ public final class MeteredDisk implements Disk {
   }
 
   @Override
+  public void uncache(String name) {
+    disk.uncache(name);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     // Nothing waits for a deletion, but it holds a thread that other calls need.
     try (var _ = begin(0, disk.knownSize(name))) {

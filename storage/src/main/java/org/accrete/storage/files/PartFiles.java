@@ -265,6 +265,10 @@ public final class PartFiles {
     disk.read(name(part), position, into);
   }
 
+  void uncache(Part part) {
+    disk.uncache(name(part));
+  }
+
   void delete(Part part) throws IOException {
     deleteParity(part);
     disk.delete(name(part));

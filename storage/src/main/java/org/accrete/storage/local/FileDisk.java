@@ -198,6 +198,14 @@ public final class FileDisk implements Disk {
     }
   }
 
+  /** While all of the node's files would fit in the cache, nothing needs to leave it. */
+  @Override
+  public void uncache(String name) {
+    if (usedBytes() > KernelMemoryStats.availableBytes()) {
+      Libc.uncache(path(name));
+    }
+  }
+
   @Override
   public long size(String name) throws IOException {
     return errors.checked(name, () -> Files.size(path(name)), probe -> Files.size(path(probe)));

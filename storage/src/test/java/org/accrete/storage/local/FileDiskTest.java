@@ -3,8 +3,10 @@ package org.accrete.storage.local;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,20 @@ class FileDiskTest {
     disk.delete("parts/old");
     disk.write("parts/new", 0, bytes);
     assertEquals(6 * BLOCK, disk.usedBytes());
+  }
+
+  @Test
+  void aFileLeavesTheCacheOnlyIfThatIsShort() throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    disk.write("parts/a", 0, MemorySegment.ofArray(new byte[1024 * BLOCK]));
+    disk.sync("parts/a");
+    MemorySegment mapped = disk.map("parts/a");
+    disk.uncache("parts/a");
+    assertTrue(mapped.isLoaded());
+    assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
+    disk.spilled(KernelMemoryStats.availableBytes() * 4);
+    disk.uncache("parts/a");
+    assertFalse(mapped.isLoaded());
   }
 
   @Test
