@@ -6,7 +6,7 @@ import org.accrete.runtime.state.FrontierStats;
  * Keeps a stage whose values worsen at each step from running far ahead of its best unfinished
  * fact. Facts fire only within a window above that, which narrows while many of them are superseded
  * and widens while few are. It starts boundless, and on most large inputs it never holds anybody
- * back.
+ * back. A {@link SpeculationLimit} keeps it from opening again once the stage has wasted much.
  *
  * <p>If values improve at each step instead, as the lengths of longest paths do, the best fact is
  * the one furthest ahead. The window is then given up, and facts fire by age.
@@ -30,6 +30,7 @@ final class DeltaSteppingWindow {
   private static final int EAGER_WAVES = 4;
 
   private final int partitions;
+  private final SpeculationLimit limit = new SpeculationLimit();
   private long horizon = Long.MAX_VALUE;
 
   /**
@@ -71,11 +72,13 @@ final class DeltaSteppingWindow {
     return eagerWaves > 0;
   }
 
-  void observe(FrontierStats frontier, long nowNanos) {
+  /** Rows {@code circulate} while any are in transit or due to fire. */
+  void observe(FrontierStats frontier, boolean circulate, long nowNanos) {
     double millis = (double) (nowNanos - lastNanos) / 1e6;
     double allowance = WASTE_PER_MILLISECOND * partitions * millis;
     tolerated = tolerated / 2 + Math.max(WASTE * (double) frontier.fired(), allowance);
     superseded = superseded / 2 + (double) frontier.superseded();
+    limit.account(frontier.fired(), frontier.wasted(), allowance);
     lastNanos = nowNanos;
     eagerWaves = Math.max(0, eagerWaves - 1);
     if (frontier.byAge() || ordersByAge()) {
@@ -84,7 +87,12 @@ final class DeltaSteppingWindow {
       return;
     } else if (frontier.least() == Long.MAX_VALUE && !frontier.held()) {
       return;
+    } else if (limit.applies() && circulate && frontier.least() > horizon) {
+      // The best fact is probably on its way, and the next best may lie far beyond it.
+      eagerWaves = EAGER_WAVES;
+      return;
     }
+    limit.frontierIsAt(frontier.least());
     double used = distance(frontier.least(), frontier.furthest());
     boolean moves = frontier.fired() > 0 || frontier.least() != least;
     if (moves && (frontier.held() || used > width / 4)) {
@@ -92,7 +100,7 @@ final class DeltaSteppingWindow {
     }
     retreats =
         Math.max(-MOST_RETREATS, retreats + Integer.signum(Long.compare(least, frontier.least())));
-    width = adjusted(frontier, used);
+    width = Math.min(adjusted(frontier, used), limit.widestWindow());
 
     least = frontier.least();
     long reach = least + (long) width;

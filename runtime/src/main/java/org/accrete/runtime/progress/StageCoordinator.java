@@ -230,7 +230,7 @@ final class StageCoordinator {
     checkpointed = report.workload().checkpointed();
     circulatingRows = report.workload().circulatingRows();
     admitsCentres = report.workload().frontier().shortfall() >= 0;
-    window.observe(report.workload().frontier(), nowNanos);
+    window.observe(report.workload().frontier(), circulatingRows > 0, nowNanos);
     if (pause.isWanted()
         || window.binds()
         || termination.awaitsConfirmation()

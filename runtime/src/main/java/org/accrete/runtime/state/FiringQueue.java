@@ -72,6 +72,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long furthest = Long.MIN_VALUE;
   private long firedLately;
   private long supersededLately;
+  private long wastedLately;
   private long queuedSinceSuperseded;
 
   /** With no ranking, facts fire in no particular order. */
@@ -127,6 +128,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     long rank = rankOf(value);
     queuedSinceSuperseded = 0;
     supersededLately += stamp != PENDING && oldRank <= horizon ? 1 : 0;
+    wastedLately += stamp != PENDING ? 1 : 0;
     if (stamp != PENDING || oldRank != rank) {
       enqueue(fact, stamp, rank);
     }
@@ -150,11 +152,18 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     long least = Math.min(nearest, pending == 0 ? Long.MAX_VALUE : queue.leastRank());
     FrontierStats frontier =
         new FrontierStats(
-            least, furthest, firedLately, supersededLately, pending > 0 && !isDue(), false);
+            least,
+            furthest,
+            firedLately,
+            supersededLately,
+            wastedLately,
+            pending > 0 && !isDue(),
+            false);
     nearest = Long.MAX_VALUE;
     furthest = Long.MIN_VALUE;
     firedLately = 0;
     supersededLately = 0;
+    wastedLately = 0;
     return frontier;
   }
 

@@ -23,7 +23,7 @@ class DeltaSteppingWindowTest {
 
   @Test
   void thereIsNoHorizonUntilFiringsAreWasted() {
-    observe(new FrontierStats(0, 500, 10_000, 100, false, false));
+    observe(new FrontierStats(0, 500, 10_000, 100, 0, false, false));
     assertEquals(Long.MAX_VALUE, horizon.horizon());
   }
 
@@ -36,7 +36,7 @@ class DeltaSteppingWindowTest {
   void aFrontThatKeepsFallingIsLetGo() {
     narrow();
     for (int wave = 0; wave < 20; wave++) {
-      observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, true, false));
+      observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, 0, true, false));
     }
     assertEquals(Long.MAX_VALUE, horizon.horizon());
     assertTrue(horizon.ordersByAge());
@@ -47,7 +47,7 @@ class DeltaSteppingWindowTest {
     narrow();
     for (long rank :
         new long[] {Long.MIN_VALUE, -5, 1L << 62, Long.MAX_VALUE - 1, Long.MAX_VALUE}) {
-      observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, true, false));
+      observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, 0, true, false));
       assertTrue(horizon.horizon() >= rank);
     }
   }
@@ -57,14 +57,28 @@ class DeltaSteppingWindowTest {
     observe(FrontierStats.NONE);
     assertFalse(horizon.binds());
     for (int wave = 0; wave < 10; wave++) {
-      observe(new FrontierStats(7, Long.MIN_VALUE, 0, 0, true, false));
+      observe(new FrontierStats(7, Long.MIN_VALUE, 0, 0, 0, true, false));
     }
     assertFalse(horizon.binds());
   }
 
+  @Test
+  void afterMuchWasteTheWindowFollowsTheFrontiersPace() {
+    observe(new FrontierStats(0, 50_000, 1_000_000, 500_000, 500_000, false, false));
+    for (int wave = 1; wave <= 100; wave++) {
+      observe(new FrontierStats(10L * wave, 10L * wave + 9, 10, 0, 0, true, false));
+    }
+    long reach = horizon.horizon();
+    assertEquals(1_000 + 160, reach);
+    horizon.observe(new FrontierStats(40_000, Long.MIN_VALUE, 0, 0, 0, true, false), true, nanos);
+    assertEquals(reach, horizon.horizon(), "the best fact is in transit");
+    observe(new FrontierStats(40_000, Long.MIN_VALUE, 0, 0, 0, true, false));
+    assertTrue(horizon.horizon() >= 40_000);
+  }
+
   /** One wave in which nearly all firings were wasted. */
   private void narrow() {
-    observe(new FrontierStats(least, least + 10, 1_000, 1_000, false, false));
+    observe(new FrontierStats(least, least + 10, 1_000, 1_000, 0, false, false));
     assertTrue(horizon.horizon() <= least + 10);
   }
 
@@ -76,13 +90,19 @@ class DeltaSteppingWindowTest {
       least += width;
       observe(
           new FrontierStats(
-              least, least, width * FACTS_PER_RANK, wasteByWidth.applyAsLong(width), true, false));
+              least,
+              least,
+              width * FACTS_PER_RANK,
+              wasteByWidth.applyAsLong(width),
+              0,
+              true,
+              false));
     }
     return horizon.horizon() - least;
   }
 
   private void observe(FrontierStats frontier) {
     nanos += 1_000_000;
-    horizon.observe(frontier, nanos);
+    horizon.observe(frontier, false, nanos);
   }
 }

@@ -90,9 +90,9 @@ class StoreStateTest {
     assertEquals(7, firingQueue.count());
     merge(store, 2, 19);
     merge(store, 9, 80);
-    assertEquals(new FrontierStats(0, 20, 3, 1, true, false), firingQueue.setHorizon(15));
+    assertEquals(new FrontierStats(0, 20, 3, 1, 1, true, false), firingQueue.setHorizon(15));
     assertEquals(
-        new FrontierStats(19, Long.MIN_VALUE, 0, 0, false, false), firingQueue.setHorizon(19));
+        new FrontierStats(19, Long.MIN_VALUE, 0, 0, 0, false, false), firingQueue.setHorizon(19));
   }
 
   @Test
