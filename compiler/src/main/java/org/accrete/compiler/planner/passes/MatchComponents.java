@@ -16,6 +16,7 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.compiler.planner.logical.SeededKeys;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
@@ -38,6 +39,7 @@ final class MatchComponents implements Pass {
     for (LogicalProgram.Stratum stratum : program.strata()) {
       if (stratum.isRecursive()) {
         LabelPropagation.of(stratum, statistics)
+            .or(() -> rewriter.withSeededKeys(stratum))
             .ifPresent(
                 propagation -> rewriter.match(stratum.definitions().getFirst(), propagation));
       }
@@ -50,6 +52,39 @@ final class MatchComponents implements Pass {
       ProgramStatistics statistics,
       RelationNames names,
       List<Definition> changed) {
+    /**
+     * Each value of such a key gets a copy of the links, so its labels must start nearly
+     * everywhere.
+     */
+    Optional<LabelPropagation> withSeededKeys(LogicalProgram.Stratum stratum) {
+      Definition labels = stratum.definitions().getFirst();
+      SeededKeys seeded =
+          Optional.of(stratum)
+              .filter(_ -> stratum.isPlain() && labels.merge() != Merge.SET)
+              .flatMap(_ -> SeededKeys.of(stratum, names.next("keys of %s", labels.name())))
+              .orElse(null);
+      if (seeded == null) {
+        return Optional.empty();
+      }
+      statistics.update(proof.program().with(List.of(seeded.keys())));
+      double seeds = statistics.seeds(stratum);
+      return LabelPropagation.of(new LogicalProgram.Stratum(List.of(seeded.relation())), statistics)
+          .filter(propagation ->
+              proof.holds(propagation.links())
+                  && propagation.links().stream()
+                      .allMatch(link -> seeds * Heuristics.SELECTIVE_RATIO >= vertices(link)))
+          .map(propagation -> {
+            changed.add(seeded.keys());
+            return propagation;
+          });
+    }
+
+    /** Those that the link leaves, counted once for each value of the further keys. */
+    private double vertices(Clause link) {
+      List<Register> row = link.head().variables();
+      return statistics.estimate(link.body()).distinct(row.subList(0, row.size() - 1));
+    }
+
     void match(Definition labels, LabelPropagation propagation) {
       List<Clause> links = throughFilters(propagation.links());
       List<Clause> seeds = throughFilters(propagation.seeds());
