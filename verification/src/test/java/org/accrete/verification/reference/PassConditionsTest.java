@@ -85,6 +85,17 @@ walk(if(x < y, max v : { seed(y, v) }, y)) :- walk(x), edge(x, y).
 .decl found(p: ID, n: number) .output found
 found(p, s) :- member(p, s, _), q = 6 / s, if(s = 0, 0, q) > 1, count : { member(p, q, _) } > 0.
 found(p, r) :- member(p, s, _), q = 6 / s, r = range(0, q), if(s = 0, 0, max t : { member(p, t, _), t < q }) > 1.
+""",
+"""
+.decl after(x: ID, y: ID, z: ID) .output after
+.decl until(p: ID, x: ID, max s: ID) .output until
+after(x, y, z) :- edge(x, y), z = min c : { edge(x, c), c > y }.
+until(p, x, h) :- seed(p, x), member(p, _, h), h <= x.
+""",
+"""
+.decl cc(t: ID, x: ID, min c: ID) .output cc
+cc(t, x, x) :- start(t), (edge(x, _); edge(_, x)).
+cc(t, y, c) :- cc(t, x, c), (edge(x, y); edge(y, x)), x >= t, y >= t.
 """);
 
   @Test

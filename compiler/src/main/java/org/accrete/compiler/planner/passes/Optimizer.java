@@ -54,6 +54,7 @@ public final class Optimizer {
           new PushDownExtremes(),
           COMPONENTS,
           NARROW,
+          new SortForNearest(),
           new SpeculativeTop1(),
           new HoistInvariantJoins(),
           new MaterializeViews(),
