@@ -122,8 +122,8 @@ public final class Planner {
   }
 
   /**
-   * Whether the next stage would cost far less in other join orders, given the rows that it has
-   * been seen to hold or to join.
+   * Whether the next stage would cost far less in another plan, given the rows that it has been
+   * seen to hold or to join.
    */
   public static boolean isWorthReplanning(
       Program program, PlanningContext context, Map<String, Long> observedRows) {
@@ -131,7 +131,12 @@ public final class Planner {
     Optional<SavePlanner> save = savePlanner(program, plan, context);
     Worklist worklist = save.map(SavePlanner::worklist).orElseGet(plan::worklist);
     var _ = goal(plan, worklist, save).getAsBoolean();
-    return worklist.isWorthReplanning(observedRows);
+    // A refresh derives deltas, whose stores only have the names of the program's relations.
+    return worklist.isWorthReplanning(observedRows)
+        || (save.filter(SavePlanner::continues).isEmpty()
+            && TopologicalRecursion.in(plan.program(), observedRows).stream()
+                .anyMatch(each ->
+                    each.pays(plan.program(), plan.statisticsWithTombstones(), observedRows)));
   }
 
   /** The stages that are left, as they would be if the estimates came true. */

@@ -38,6 +38,7 @@ final class ActiveQuery {
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
   final ExplosionReview explosions = new ExplosionReview();
+  final WasteReview waste = new WasteReview();
   final HandoverCost handoverCost = new HandoverCost();
   final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();

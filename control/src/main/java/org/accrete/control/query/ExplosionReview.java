@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.accrete.compiler.planner.context.PlannerThresholds;
@@ -33,9 +32,7 @@ final class ExplosionReview {
   private static final long KEPT = 8;
 
   private final RepeatedJoins repeats = new RepeatedJoins();
-  private long reviewedStage = -1;
-  private Map<String, Long> joins = Map.of();
-  private Future<Boolean> verdict = CompletableFuture.completedFuture(false);
+  private final ReplanQuestion question = new ReplanQuestion();
 
   /** Asks if it is time to, and gives the joins to record once the answer is to start again. */
   Optional<Map<String, Long>> advance(
@@ -44,19 +41,7 @@ final class ExplosionReview {
       SealedWork work,
       PlannerThresholds thresholds,
       Function<Map<String, Long>, Future<Boolean>> planner) {
-    boolean isSameStage = stage.id() == reviewedStage;
-    if (isSameStage && verdict.state() == Future.State.SUCCESS && verdict.resultNow()) {
-      return Optional.of(joins);
-    }
-    Map<String, Long> exploded = explodedJoins(stage, progress, thresholds);
-    if (verdict.isDone()
-        && !(isSameStage && exploded.equals(joins))
-        && !work.observedRows().keySet().containsAll(exploded.keySet())) {
-      reviewedStage = stage.id();
-      joins = exploded;
-      verdict = planner.apply(exploded);
-    }
-    return Optional.empty();
+    return question.advance(stage, work, () -> explodedJoins(stage, progress, thresholds), planner);
   }
 
   private Map<String, Long> explodedJoins(

@@ -323,9 +323,14 @@ final class QueryScheduler {
         .filter(_ -> !isWatched)
         .or(() ->
             run.explosions.advance(stage, progress.get(), work, context.thresholds(), planner))
+        .or(() ->
+            isWatched
+                ? Optional.empty()
+                : run.waste.advance(
+                    stage, progress.get(), work, state, context.thresholds(), planner))
         .ifPresent(rows -> {
           workingState.put(work.withObservedRows(rows));
-          stages.abandon(run, "its relations' sizes favour another join order");
+          stages.abandon(run, "its work so far favours another plan");
         });
   }
 

@@ -21,6 +21,7 @@ import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.TopologicalRecursion;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
@@ -52,7 +53,7 @@ final class InterpretedQuery {
   private final Map<String, Table> sealed = new TreeMap<>();
   private final Set<EvaluationError> errors = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
-  private final Map<String, Long> observedRows = new HashMap<>();
+  final Map<String, Long> observedRows = new HashMap<>();
   private long mostDerivedRows;
 
   /** So many stages are given up, for hubs and observed sizes that are picked at random. */
@@ -281,6 +282,12 @@ final class InterpretedQuery {
       Collections.shuffle(keys, random);
       hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
       stage.stores().forEach(store -> observedRows.put(store.name(), 1L << random.nextInt(20)));
+      if (saving.isEmpty() && replannings % 2 == 0) {
+        stage
+            .stores()
+            .forEach(
+                store -> observedRows.put(TopologicalRecursion.observationOf(store.name()), 1L));
+      }
       return;
     }
     if (replannings > 0 && interpreter.joined > 0 && random.nextInt(4) == 0) {

@@ -306,7 +306,7 @@ final class SweepDrills {
   /**
    * The graph is too large for the reference evaluator, so Dijkstra's algorithm gives the answer.
    */
-  private static Example distances(List<List<Value>> edges) {
+  static Example distances(List<List<Value>> edges) {
     Map<Value, List<List<Value>>> byOrigin =
         edges.stream().collect(Collectors.groupingBy(List::getFirst));
     Map<Value, List<Value>> settled = new HashMap<>();
