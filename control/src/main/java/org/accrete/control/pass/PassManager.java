@@ -206,7 +206,10 @@ public final class PassManager {
 
   private DealtTask withSlices(PassTask task) {
     boolean merges = find(task).filter(pass -> task.slice() == pass.shape().slices()).isPresent();
-    return new DealtTask(task, merges ? partsSoFar(task) : List.of());
+    return new DealtTask(
+        task,
+        merges ? partsSoFar(task) : List.of(),
+        wanting(task).filter(dealer::dealsTogether).isPresent());
   }
 
   private List<Part> partsSoFar(PassTask task) {
@@ -272,6 +275,7 @@ public final class PassManager {
               new TaskBoard(
                   table, pass.load(), shape.partitions(), shape.tasksEach(), workingState.millis());
           board.usesColdReplicas = () -> state.isIrreplaceable(table);
+          board.isOfStage = pass.isOfStage();
           if (!pass.isOfStage()) {
             List<Part> inputs =
                 pass.inputs().stream().flatMap(input -> state.parts(input).stream()).toList();

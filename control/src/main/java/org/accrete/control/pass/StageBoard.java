@@ -96,6 +96,10 @@ final class StageBoard {
       TaskBoard board = new TaskBoard(id + pass, id + pass, partitions, 1, seenMillis);
       board.usesColdReplicas = () -> usesColdReplicas;
       board.scans = pass == graph.scan();
+      board.isOfStage = true;
+      if (board.scans) {
+        board.setInput(stage.plan().scannedRows(), 1, 0);
+      }
       rules.put(pass, new RulePass(board));
     }
   }
@@ -223,7 +227,9 @@ final class StageBoard {
     BitSet withRows = BitSet.valueOf(input.partitions());
     RulePass rule = rules.get(pass);
     Optional<TaskBoard> store = rule == null ? storeBoards.apply(pass) : Optional.empty();
-    store.ifPresent(board -> board.setInput(input.rows(), graph.types(pass).size(), input.bytes()));
+    store
+        .or(() -> Optional.ofNullable(rule).map(each -> each.board))
+        .ifPresent(board -> board.setInput(input.rows(), graph.types(pass).size(), input.bytes()));
     for (int empty = withRows.nextClearBit(0);
         empty < partitions;
         empty = withRows.nextClearBit(empty + 1)) {
@@ -255,11 +261,14 @@ final class StageBoard {
     int[] holders = new int[graph.producers(pass).size() * partitions];
     int input = 0;
     int withRows = 0;
+    BitSet staying = new BitSet();
     for (RulePass producer : producers(pass).toList()) {
       for (int partition = 0; partition < partitions; partition++) {
-        boolean isEmpty =
-            producer.summary(partition).filter(each -> each.outputFor(pass).isEmpty()).isPresent();
+        Optional<TaskSummary> summary = producer.summary(partition);
+        Optional<TaskSummary.Output> run = summary.flatMap(each -> each.outputFor(pass));
+        boolean isEmpty = summary.isPresent() && run.isEmpty();
         withRows += isEmpty ? 0 : 1;
+        staying.set(input, run.isPresent() && run.get().isOnlyFor(partition));
         holders[input++] =
             isEmpty
                 ? RunDirectory.EMPTY
@@ -271,11 +280,17 @@ final class StageBoard {
     List<NodeId> nodes = List.copyOf(places.keySet());
     RunDirectory last = directories.get(pass);
     if (last == null || !last.nodes().equals(nodes) || !Arrays.equals(last.holders(), holders)) {
-      long usualRows = inputOf(pass).rows() / Math.max(1, withRows);
+      TaskSummary.Output all = inputOf(pass);
       directories.put(
           pass,
           new RunDirectory(
-              id + pass, new RunDirectory.Version(term, ++versions), usualRows, nodes, holders));
+              id + pass,
+              new RunDirectory.Version(term, ++versions),
+              all.rows() / Math.max(1, withRows),
+              all.bytes() / Math.max(1, withRows),
+              nodes,
+              holders,
+              staying.toByteArray()));
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class TaskBoard {
 
   /** One node's attempt at one task. */
   static final class Attempt {
-    final long beganMillis;
+    long beganMillis;
     PassStatus.Attempt status;
     long stepBeganMillis;
     long heardMillis;
@@ -83,6 +84,11 @@ final class TaskBoard {
 
   /** Whether its tasks read only their own partitions. */
   boolean scans;
+
+  boolean isOfStage;
+
+  /** The nodes that have asked for its tasks since those could be dealt. */
+  final Set<NodeId> askers = new HashSet<>();
 
   /** For a pass that leaves runs, the nodes that have each partition's. */
   final Map<Integer, Set<NodeId>> runHolders = new HashMap<>();
@@ -151,11 +157,6 @@ final class TaskBoard {
     setTasksDone(partition, tasksEach);
   }
 
-  /** Whether the node has asked for this pass's tasks yet. */
-  boolean hasHeardFrom(NodeId node) {
-    return heardAtMillis.containsKey(node);
-  }
-
   /** When it last asked, or else when this leader first saw the pass. */
   long heardMillis(NodeId node) {
     return heardAtMillis.getOrDefault(node, seenMillis);
@@ -185,6 +186,10 @@ final class TaskBoard {
     for (PassStatus.Attempt status : running) {
       Attempt attempt =
           before.getOrDefault(status.task().partition(), new Attempt(status, nowMillis));
+      if (attempt.status.step() == Step.QUEUED && status.step() != Step.QUEUED) {
+        attempt.beganMillis = attempt.heardMillis;
+        attempt.stepBeganMillis = attempt.heardMillis;
+      }
       if (status.step() == Step.COPYING && attempt.status.step() != Step.COPYING) {
         attempt.stepBeganMillis = nowMillis;
         noteMaking(nowMillis - attempt.beganMillis);
@@ -289,6 +294,9 @@ final class TaskBoard {
    * other holders is given longer, since a second would mostly wait for the same.
    */
   boolean isOverdue(Attempt attempt, long nowMillis) {
+    if (attempt.status.step() == Step.QUEUED) {
+      return attempt.heardMillis - attempt.beganMillis >= LEAST_OVERDUE_MILLIS;
+    }
     long ageMillis = nowMillis - attempt.stepBeganMillis;
     return (isSlow(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
         || (finished > 0 && ageMillis > 2 * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));

@@ -34,7 +34,9 @@ final class TaskDealer {
     SMALL,
     LARGE,
     /** It pulls nothing, so a second one for a worker would only keep it from an idle node. */
-    SCAN
+    SCAN,
+    /** Of a stage, and about as short as a round of messages. The node has them take turns. */
+    TOGETHER
   }
 
   /** A task's buffers are on the heap, so only these may be more than the workers. */
@@ -42,6 +44,12 @@ final class TaskDealer {
 
   /** A tiny task has at most so many bytes for each row that a small one may have. */
   private static final int TINY_BYTES_FOR_A_ROW = 2;
+
+  /** A task that is dealt with others has at most so many times the rows of a small one. */
+  private static final int SMALL_TASKS_IN_ONE = 8;
+
+  /** It has at most so many bytes for each of those. */
+  private static final int TOGETHER_BYTES_FOR_A_ROW = 40;
 
   /** With two, one pulls while the other sorts. */
   private static final int FEWEST_PLACES = 2;
@@ -73,7 +81,11 @@ final class TaskDealer {
   boolean takesAway(NodeId node, TaskBoard board, PassStatus.Attempt status, long nowMillis) {
     int partition = status.task().partition();
     TaskBoard.Attempt attempt = board.attemptsOf(node).get(partition);
-    if (attempt == null || !board.isSlow(attempt) || board.moved.get(partition)) {
+    if (status.step() == Step.QUEUED) {
+      return attempt != null
+          && liveAttempts(board, partition, nowMillis)
+              .anyMatch(other -> other.beganMillis > attempt.beganMillis);
+    } else if (attempt == null || !board.isSlow(attempt) || board.moved.get(partition)) {
       return false;
     }
     slowAtMillis.put(node, nowMillis);
@@ -109,6 +121,12 @@ final class TaskDealer {
     Optional<Member> member = state.view().findLive(node);
     if (member.isPresent()) {
       int workers = member.get().identity().workers();
+      for (TaskBoard board : boards) {
+        board.askers.add(node);
+        if (dealsTogether(board)) {
+          dealOwn(node, board, nowMillis, dealt);
+        }
+      }
       for (Size size : Size.values()) {
         deal(
             node,
@@ -116,7 +134,7 @@ final class TaskDealer {
             switch (size) {
               case TINY -> PLACES_FOR_TINY_TASKS;
               case SMALL, LARGE -> places(workers);
-              case SCAN -> workers;
+              case SCAN, TOGETHER -> workers;
             },
             nowMillis,
             dealt);
@@ -135,8 +153,35 @@ final class TaskDealer {
     return Math.max(FEWEST_PLACES, workers);
   }
 
+  /** Whether a node gets this pass's tasks for all its own partitions at once. */
+  boolean dealsTogether(TaskBoard board) {
+    long rows = SMALL_TASKS_IN_ONE * smallTaskRows;
+    return board.isOfStage
+        && board.inputRows / board.partitions <= rows
+        && board.inputBytes / board.partitions <= TOGETHER_BYTES_FOR_A_ROW * rows;
+  }
+
+  private void dealOwn(NodeId node, TaskBoard board, long nowMillis, List<PassTask> dealt) {
+    for (ReplicaSet replicas : open(node, board, nowMillis)) {
+      if (replicas.owner().equals(node)
+          && liveAttempts(board, replicas.partition(), nowMillis).findAny().isEmpty()) {
+        dealt.add(begin(node, board, replicas.partition(), nowMillis));
+      }
+    }
+  }
+
+  private static PassTask begin(NodeId node, TaskBoard board, int partition, long nowMillis) {
+    PassTask task = board.next(partition);
+    board.add(
+        node,
+        new TaskBoard.Attempt(new PassStatus.Attempt(task, Step.PULLING, 0, Set.of()), nowMillis));
+    return task;
+  }
+
   private Size sizeOfTasks(TaskBoard board) {
-    if (board.scans) {
+    if (dealsTogether(board)) {
+      return Size.TOGETHER;
+    } else if (board.scans) {
       return Size.SCAN;
     } else if (board.inputBytes / board.partitions <= TINY_BYTES_FOR_A_ROW * smallTaskRows) {
       return Size.TINY;
@@ -174,32 +219,29 @@ final class TaskDealer {
       if (partition.isEmpty()) {
         open.remove(board);
       } else {
-        PassTask task = board.next(partition.get());
-        board.add(
-            node,
-            new TaskBoard.Attempt(
-                new PassStatus.Attempt(task, Step.PULLING, 0, Set.of()), nowMillis));
-        dealt.add(task);
+        dealt.add(begin(node, board, partition.get(), nowMillis));
         inMemory.merge(board.load, 1, Integer::sum);
         free--;
       }
     }
   }
 
+  /** The partitions whose next tasks the node could take. */
+  private List<ReplicaSet> open(NodeId node, TaskBoard board, long nowMillis) {
+    return heldByNode.getOrDefault(node, List.of()).stream()
+        .filter(each -> makers(each, board).contains(node))
+        .filter(each -> !board.made.get(each.partition()))
+        .filter(each -> !board.runHolders.getOrDefault(each.partition(), Set.of()).contains(node))
+        .filter(each -> !board.attemptsOf(node).containsKey(each.partition()))
+        .filter(each -> !board.hasJustFailed(node, each.partition(), nowMillis))
+        .filter(each -> !isSlow(node, nowMillis) || !hasBetterMaker(each, board, nowMillis))
+        .toList();
+  }
+
   private Optional<Integer> choose(NodeId node, TaskBoard board, long nowMillis) {
-    List<ReplicaSet> open =
-        heldByNode.getOrDefault(node, List.of()).stream()
-            .filter(each -> makers(each, board).contains(node))
-            .filter(each -> !board.made.get(each.partition()))
-            .filter(
-                each -> !board.runHolders.getOrDefault(each.partition(), Set.of()).contains(node))
-            .filter(each -> !board.attemptsOf(node).containsKey(each.partition()))
-            .filter(each -> !board.hasJustFailed(node, each.partition(), nowMillis))
-            .filter(each -> !isSlow(node, nowMillis) || !hasBetterMaker(each, board, nowMillis))
-            .toList();
+    List<ReplicaSet> open = open(node, board, nowMillis);
     Predicate<ReplicaSet> isUntaken =
         each -> liveAttempts(board, each.partition(), nowMillis).findAny().isEmpty();
-    boolean ownersHaveHadTime = nowMillis - board.seenMillis > silenceMillis();
     return open.stream()
         .filter(each -> each.owner().equals(node) || isSlow(each.owner(), nowMillis))
         .filter(isUntaken)
@@ -210,7 +252,9 @@ final class TaskDealer {
         .or(() ->
             open.stream()
                 .filter(isUntaken)
-                .filter(each -> ownersHaveHadTime || board.hasHeardFrom(each.owner()))
+                .filter(each ->
+                    board.askers.contains(each.owner())
+                        || nowMillis - board.heardMillis(each.owner()) > silenceMillis())
                 .max(Comparator.comparingLong(each -> backlog(each.owner(), board))))
         .or(() ->
             open.stream()

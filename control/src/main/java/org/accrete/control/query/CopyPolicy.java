@@ -80,7 +80,7 @@ final class CopyPolicy {
         && !plan.recursive()
         && !plan.runsAsTasks()
         && !makesStoredRelations(run, stage)
-        && ServiceClass.scannedRows(plan) > Math.min(FEW_ROWS, context.thresholds().largeRows())
+        && plan.scannedRows() > Math.min(FEW_ROWS, context.thresholds().largeRows())
         && state.bytesOf(stage) < 4 * WorkingState.SMALL_BYTES
         && !hasManyRecoveries(stage)) {
       workingState.put(UncopiedStage.of(stage, tables));
@@ -210,7 +210,7 @@ final class CopyPolicy {
     long work = context.progress().apply(stage.id()).map(seen -> seen.usage().work()).orElse(0L);
     long rows =
         tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(Part::rows).sum();
-    return 8 * rows < Math.max(work, ServiceClass.scannedRows(stage.plan()));
+    return 8 * rows < Math.max(work, stage.plan().scannedRows());
   }
 
   private boolean isDraining() {

@@ -1,8 +1,6 @@
 package org.accrete.control.query;
 
-import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
-import org.accrete.core.plan.Table;
 import org.accrete.runtime.port.StageProgress;
 
 /**
@@ -24,14 +22,7 @@ final class ServiceClass {
 
   /** Whether the stage is known to be heavy before it starts, by the tables that it scans. */
   static boolean isHeavy(StagePlan stage) {
-    return scannedRows(stage) >= SMALL_ROWS;
-  }
-
-  static long scannedRows(StagePlan stage) {
-    return stage.inputs().stream()
-        .filter(table -> isScanned(table, stage))
-        .mapToLong(table -> table.statistics().rows())
-        .sum();
+    return stage.scannedRows() >= SMALL_ROWS;
   }
 
   static boolean hasProvedHeavy(StageProgress progress) {
@@ -46,11 +37,5 @@ final class ServiceClass {
   /** Rows that a stage only makes up, computes and drops weigh less, but they weigh. */
   private static long rows(StageProgress progress) {
     return Math.max(progress.usage().work(), progress.effort() / EFFORT_PER_ROW);
-  }
-
-  private static boolean isScanned(Table table, StagePlan stage) {
-    return stage.pipelines().stream()
-        .map(pipeline -> pipeline.source().underlying())
-        .anyMatch(source -> source instanceof Source.Scan scan && scan.table() == table.id());
   }
 }

@@ -31,8 +31,7 @@ record TaskedStages(
    */
   static StagePlan choose(StagePlan plan, PlanningContext planned) {
     int factor = ClusterSize.isSmall(planned.nodes()) ? SMALL_CLUSTER_FACTOR : 1;
-    return ServiceClass.scannedRows(plan) / factor >= planned.thresholds().taskRows()
-            && PassGraph.fits(plan)
+    return plan.scannedRows() / factor >= planned.thresholds().taskRows() && PassGraph.fits(plan)
         ? plan.withRecovery(StagePlan.Recovery.REPEAT_TASKS)
         : plan;
   }

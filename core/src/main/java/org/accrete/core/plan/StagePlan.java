@@ -102,6 +102,17 @@ public record StagePlan(
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }
 
+  /** The rows of the tables that it scans. */
+  public long scannedRows() {
+    return inputs.stream().filter(this::scans).mapToLong(table -> table.statistics().rows()).sum();
+  }
+
+  private boolean scans(Table table) {
+    return pipelines.stream()
+        .map(pipeline -> pipeline.source().underlying())
+        .anyMatch(source -> source instanceof Source.Scan scan && scan.table() == table.id());
+  }
+
   /** Whether every schedule ends with the same rows in its stores. */
   public boolean hasUniqueFixpoint() {
     return stores.stream()

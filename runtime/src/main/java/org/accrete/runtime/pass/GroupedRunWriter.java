@@ -1,19 +1,27 @@
 package org.accrete.runtime.pass;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.columns.UnorderedRowCodec;
 import org.accrete.core.memory.Reservation;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Route;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.TemporaryRuns;
+import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunContext;
-import org.accrete.core.table.RunWriter;
 import org.accrete.runtime.port.RuntimeLimits;
 
 /**
@@ -27,15 +35,27 @@ final class GroupedRunWriter implements AutoCloseable {
   /** However short memory is, a section has so many vectors. */
   private static final int FEWEST_VECTORS = 64;
 
+  /** A piece has at most so many vectors. The longer it is, the closer its rows' keys lie. */
+  private static final int VECTORS_OF_A_PIECE = 4;
+
   private final PassContext context;
   private final List<Type> types;
   private final int partitions;
   private final Rows buffer;
   private final Reservation room;
   private final long[][] vector;
-  private final List<int[]> sections = new ArrayList<>();
+  private final SymbolDictionary symbols;
+  private final UnorderedRowCodec codec;
+  private final ByteSink packed = new ByteSink();
+  private final CRC32C checksum = new CRC32C();
+  private final List<List<GroupedRun.Piece>> ranges;
   private final PartDraft draft;
-  private final RunWriter writer;
+  private final int pieceRows;
+
+  /** The rows of the next piece. */
+  private final long[][] piece;
+
+  private long writtenBytes;
 
   /** For each batch in the buffer, its partition and its first row. */
   private int[] targets = new int[1];
@@ -44,7 +64,8 @@ final class GroupedRunWriter implements AutoCloseable {
   private int batches;
   private int writtenRows;
 
-  GroupedRunWriter(PassContext context, RunContext runs, List<Type> types, int partitions) {
+  GroupedRunWriter(
+      PassContext context, RunContext runs, List<Type> types, Route route, int partitions) {
     this.context = context;
     this.types = types;
     this.partitions = partitions;
@@ -52,7 +73,29 @@ final class GroupedRunWriter implements AutoCloseable {
     room = runs.memory().reserve();
     vector = new long[types.size()][context.limits().vectorRows()];
     draft = context.storage().newDraft();
-    writer = RunWriter.unordered(types, runs, draft::append).withoutStatistics();
+    symbols = runs.symbols();
+    pieceRows = pieceRows(context.limits(), types.size());
+    piece = new long[types.size()][0];
+    codec = codec(types, route, context.limits());
+    ranges = new ArrayList<>(Collections.nCopies(partitions, List.of()));
+  }
+
+  static int pieceRows(RuntimeLimits limits, int width) {
+    return Math.clamp(
+        Reply.mostBytes(limits) / Long.BYTES / Math.max(1, width),
+        1,
+        VECTORS_OF_A_PIECE * limits.vectorRows());
+  }
+
+  /** For the pieces of rows that have this route. */
+  static UnorderedRowCodec codec(List<Type> types, Route route, RuntimeLimits limits) {
+    List<Integer> key =
+        switch (route) {
+          case Route.Hashed hashed -> hashed.key();
+          case Route.Sliced sliced -> sliced.key();
+          default -> IntStream.range(0, types.size()).boxed().toList();
+        };
+    return new UnorderedRowCodec(types, key, pieceRows(limits, types.size()));
   }
 
   /** Adds at most a vector of rows. */
@@ -92,18 +135,21 @@ final class GroupedRunWriter implements AutoCloseable {
     for (int batch = 0; batch < batches; batch++) {
       order[targets[batch]] = batch;
     }
-    int[] starts = new int[partitions + 1];
     for (int partition = 0, at = 0; partition < partitions; partition++) {
-      starts[partition] = writtenRows;
+      int rows = 0;
       for (; at < ends[partition]; at++) {
-        int count = firsts[order[at] + 1] - firsts[order[at]];
-        buffer.read(firsts[order[at]], count, vector);
-        writer.add(vector, count);
-        writtenRows += count;
+        for (int first = firsts[order[at]], end = firsts[order[at] + 1]; first < end; ) {
+          int count = Math.min(end - first, pieceRows - rows);
+          addToPiece(first, count, rows);
+          first += count;
+          rows += count;
+          rows = rows == pieceRows ? writePiece(partition, rows) : rows;
+        }
+      }
+      while (rows > 0) {
+        rows = writePiece(partition, rows);
       }
     }
-    starts[partitions] = writtenRows;
-    sections.add(starts);
     batches = 0;
     buffer.truncate(0);
     if (buffer.bytes() > room.bytes()) {
@@ -111,24 +157,68 @@ final class GroupedRunWriter implements AutoCloseable {
     }
   }
 
+  private void addToPiece(int first, int count, int at) {
+    buffer.read(first, count, vector);
+    for (int column = 0; column < piece.length; column++) {
+      if (piece[column].length < at + count) {
+        piece[column] = Arrays.copyOf(piece[column], Math.min(pieceRows, 2 * (at + count)));
+      }
+      System.arraycopy(vector[column], 0, piece[column], at, count);
+    }
+  }
+
+  /** Says how many of the rows are left for the next piece. */
+  private int writePiece(int partition, int rows) {
+    int count = Reply.rowsOfPiece(types, piece, rows, symbols, Reply.mostBytes(context.limits()));
+    codec.write(packed, piece, count, symbols);
+    byte[] bytes = packed.take();
+    MemorySegment segment = MemorySegment.ofArray(bytes);
+    draft.append(segment);
+    checksum.update(bytes);
+    if (ranges.get(partition).isEmpty()) {
+      ranges.set(partition, new ArrayList<>(1));
+    }
+    int from = GroupedRun.rowsOf(ranges.get(partition));
+    ranges
+        .get(partition)
+        .add(
+            new GroupedRun.Piece(
+                from, from + count, writtenBytes, bytes.length, Checksums.of(segment)));
+    writtenBytes += bytes.length;
+    writtenRows += count;
+    for (long[] column : piece) {
+      System.arraycopy(column, count, column, 0, rows - count);
+    }
+    return rows - count;
+  }
+
   /** Keeps the file on this node, for as long as the table is open. */
   CompletableFuture<GroupedRun> finish(long table, int partition, int number) {
     if (batches > 0) {
       writeSection();
     }
-    Part file = writer.finish().part(table, partition, TemporaryRuns.ordinal(number));
-    // Equal files with equal sections are one edition, whoever wrote them.
-    long edition =
-        sections.stream()
-            .flatMapToInt(Arrays::stream)
-            .asLongStream()
-            .reduce(Hashing.extend(file.bytes(), file.checksum()), Hashing::extend);
-    return draft.keepLocally(file).thenApply(_ -> new GroupedRun(file, edition, sections));
+    Part file =
+        new Part(
+            table,
+            partition,
+            TemporaryRuns.ordinal(number),
+            writtenRows,
+            writtenBytes,
+            (int) checksum.getValue());
+    // Runs with equal pieces are one edition, whoever wrote them.
+    long edition = 0;
+    for (List<GroupedRun.Piece> range : ranges) {
+      for (GroupedRun.Piece each : range) {
+        edition = Hashing.extend(Hashing.extend(edition, each.to()), each.checksum());
+      }
+      edition = Hashing.extend(edition, range.size());
+    }
+    GroupedRun run = new GroupedRun(file, edition, ranges);
+    return draft.keepLocally(file).thenApply(_ -> run);
   }
 
   @Override
   public void close() {
-    writer.close();
     draft.close();
     buffer.close();
     room.close();

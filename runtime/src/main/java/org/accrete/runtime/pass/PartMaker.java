@@ -21,6 +21,8 @@ import org.accrete.runtime.output.SealCursor;
 import org.accrete.runtime.port.DealtTask;
 import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
+import org.accrete.runtime.state.CountTotals;
+import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,18 +40,30 @@ final class PartMaker extends TaskAttempt {
   private final List<Part> slices;
   private final Optional<Store> store;
   private final RowMerge merge;
-  private final ExternalSort sort;
+  private final boolean addsCounts;
+  private ExternalSort sort;
+  private @Nullable CountTotals totals;
   private volatile PassStatus.@Nullable Made made;
   private @Nullable RowCursor sorted;
   private @Nullable SealCursor sealed;
   private @Nullable RunPublisher publisher;
   private long pulledRows;
 
-  /** If the rows are those of a stage's {@code store}, they are merged and sealed as it says. */
-  PartMaker(Workshop workshop, PassOrder pass, DealtTask dealt, Optional<Store> store) {
+  /**
+   * If the rows are those of a stage's {@code store}, they are merged and sealed as it says. If it
+   * {@link PassGraph#pullsCounts}, they are added up as they come. A slice's are not, since its
+   * bytes would then depend on this node's memory.
+   */
+  PartMaker(
+      Workshop workshop,
+      PassOrder pass,
+      DealtTask dealt,
+      Optional<Store> store,
+      boolean pullsCounts) {
     super(workshop, pass, dealt.task(), workshop.context().memory().ofAnalyst(pass.analyst()));
     this.store = store;
     slices = dealt.slices();
+    addsCounts = pullsCounts && pass.slices() == 1;
     merge =
         switch (store.map(Store::merge).orElse(Store.Merge.SET)) {
           case MIN -> RowMerge.MIN;
@@ -77,11 +91,33 @@ final class PartMaker extends TaskAttempt {
       beginMerging();
       return 0;
     }
-    int rows = pull((columns, count) -> sort.add(columns, count, merge), PULLING_SHARE);
-    pulledRows += rows;
+    int rows = addsCounts ? pullCounts() : pull(this::addToSort, PULLING_SHARE);
     if (hasPulledAll()) {
       noteWriting(PULLING_SHARE);
       beginWriting(sort.sorted(merge));
+    }
+    return rows;
+  }
+
+  private void addToSort(long[][] columns, int count) {
+    sort.add(columns, count, merge);
+    pulledRows += count;
+  }
+
+  /** A count must come once, so it begins again if it has had two editions of any range. */
+  private int pullCounts() {
+    if (totals == null) {
+      ScratchBuffers scratch =
+          new ScratchBuffers(runs.memory(), runs.symbols(), context.limits().vectorRows());
+      totals = new CountTotals(pass().schema().width() - 2, scratch, this::addToSort);
+    }
+    int rows = pull(totals, PULLING_SHARE);
+    if (pullsAfreshIfRepeated()) {
+      free();
+      sort = new ExternalSort(pass().schema(), runs);
+      pulledRows = 0;
+    } else if (hasPulledAll()) {
+      totals.flush();
     }
     return rows;
   }
@@ -165,6 +201,10 @@ final class PartMaker extends TaskAttempt {
     if (sealed != null) {
       sealed.close();
       sealed = null;
+    }
+    if (totals != null) {
+      totals.close();
+      totals = null;
     }
     sort.close();
   }

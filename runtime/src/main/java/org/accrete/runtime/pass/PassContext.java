@@ -2,6 +2,7 @@ package org.accrete.runtime.pass;
 
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,7 +62,14 @@ public record PassContext(
   }
 
   void send(NodeId to, RangeMessage message) {
-    network.send(to, Network.Traffic.RANGES, Codec.encode(RangeMessage.class, message));
+    send(to, List.of(message));
+  }
+
+  void send(NodeId to, List<RangeMessage> messages) {
+    network.send(
+        to,
+        Network.Traffic.RANGES,
+        Codec.encode(RangeMessage.Frame.class, new RangeMessage.Frame(messages)));
   }
 
   TableFile open(Part part, MemorySegment bytes, SymbolDictionary symbols) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
@@ -33,14 +34,16 @@ public final class PassEngine {
   /** The oldest are dropped, and made again by their makers. */
   private static final int MOST_EARLY_REQUESTS = 1024;
 
-  private record Early(NodeId from, RangeMessage.Want want) {}
+  private record Early(NodeId from, List<RangeMessage.Want> wants) {}
 
   private final PassContext context;
   private final Chores chores;
   private final TaskAttempt.Workshop workshop;
+  private final TaskAttempt.Workshop ofSmallAttempts;
+  private final SmallAttempts small;
   private final Map<Long, StageRuns> stages = new TreeMap<>();
   private final Map<Long, PassOrder> passes = new TreeMap<>();
-  private final Map<Long, RangeSource> sources = new TreeMap<>();
+  private final Map<Long, RangeSource<?>> sources = new TreeMap<>();
   private final Map<PassTask, TaskAttempt> makers = new LinkedHashMap<>();
 
   /** Requests for passes that this node has yet to hear of. */
@@ -54,6 +57,17 @@ public final class PassEngine {
 
     chores = new Chores(context.scheduler(), context.workers());
     workshop = new TaskAttempt.Workshop(context, chores, new AtomicLong()::incrementAndGet, onNews);
+    small = new SmallAttempts(context);
+    ofSmallAttempts =
+        new TaskAttempt.Workshop(
+            context, chores, workshop.requestIds(), () -> chores.serve(this::advanceSmallAttempts));
+  }
+
+  private synchronized int advanceSmallAttempts() {
+    if (small.advance()) {
+      workshop.onNews().run();
+    }
+    return 0;
   }
 
   /** Takes the passes of loads, and the stages that run as tasks. The work of any other ends. */
@@ -77,7 +91,7 @@ public final class PassEngine {
     cancel(makers.keySet().stream().filter(task -> !passes.containsKey(task.table())).toList());
     List<Early> waiting = List.copyOf(early);
     early.clear();
-    waiting.forEach(request -> serve(request.from(), request.want()));
+    waiting.forEach(request -> serve(request.from(), request.wants()));
     tick();
   }
 
@@ -121,20 +135,29 @@ public final class PassEngine {
       if (pass != null && !makers.containsKey(task) && !holds(task)) {
         TaskAttempt maker = attempt(pass, dealt);
         makers.put(task, maker);
-        maker.tick(pass);
+        if (dealt.together()) {
+          // A store's attempts must not keep out those that make its lost runs again.
+          small.add(maker, maker instanceof PartMaker ? -1 : task.table());
+        } else {
+          maker.begin();
+        }
       }
     }
+    var _ = small.advance();
   }
 
   private TaskAttempt attempt(PassOrder pass, DealtTask dealt) {
     StageRuns stage = stageOf(pass.table()).orElse(null);
     if (stage == null) {
-      return new PartMaker(workshop, pass, dealt, Optional.empty());
+      return new PartMaker(workshop, pass, dealt, Optional.empty(), false);
     }
     int number = stage.passOf(pass.table());
-    return stage.graph.isStore(number)
-        ? new PartMaker(workshop, pass, dealt, Optional.of(stage.graph.store(number)))
-        : new RunMaker(workshop, pass, dealt.task(), stage);
+    PassGraph graph = stage.graph;
+    TaskAttempt.Workshop own = dealt.together() ? ofSmallAttempts : workshop;
+    return graph.isStore(number)
+        ? new PartMaker(
+            own, pass, dealt, Optional.of(graph.store(number)), graph.pullsCounts(number))
+        : new RunMaker(own, pass, dealt.task(), stage);
   }
 
   private boolean holds(PassTask task) {
@@ -149,6 +172,9 @@ public final class PassEngine {
   /** Must be called several times a second while passes run. */
   public synchronized void tick() {
     makers.forEach((task, maker) -> maker.tick(Objects.requireNonNull(passes.get(task.table()))));
+    if (small.hasAny()) {
+      var _ = advanceSmallAttempts();
+    }
     context
         .storage()
         .stillMaking(
@@ -184,32 +210,49 @@ public final class PassEngine {
 
   /** Takes a frame of {@code Traffic.RANGES}. */
   public void receive(NodeId from, byte[] frame) {
-    RangeMessage message = Codec.decode(RangeMessage.class, frame);
+    List<RangeMessage> messages = Codec.decode(RangeMessage.Frame.class, frame).messages();
+    List<RangeMessage.Want> wants = new ArrayList<>();
     synchronized (this) {
-      TaskAttempt maker = makers.get(message.task());
-      if (message instanceof RangeMessage.Want want) {
-        serve(from, want);
-      } else if (maker != null) {
-        maker.receive(from, message);
+      for (RangeMessage message : messages) {
+        TaskAttempt maker = makers.get(message.task());
+        if (message instanceof RangeMessage.Want want) {
+          wants.add(want);
+        } else if (maker != null) {
+          maker.receive(from, message);
+        }
       }
+      serve(from, wants);
     }
   }
 
-  private RangeSource.Inputs inputsOf(PassOrder pass) {
-    return stageOf(pass.table())
-        .map(stage -> stage.inputsOf(stage.passOf(pass.table())))
-        .orElseGet(() -> new SurveyedInputs(context, chores, pass));
+  private RangeSource<?> newSource(PassOrder pass) {
+    StageRuns stage = stageOf(pass.table()).orElse(null);
+    if (stage == null) {
+      return new RangeSource<>(context, chores, pass, new SurveyedInputs(context, chores, pass));
+    } else if (!stage.knowsRunsFor(pass.table())) {
+      // Another node has begun the pass, so the leader has tasks for this one too.
+      workshop.onNews().run();
+    }
+    return new RangeSource<>(context, chores, pass, stage.inputsOf(stage.passOf(pass.table())));
   }
 
-  private void serve(NodeId from, RangeMessage.Want want) {
-    PassOrder pass = passes.get(want.task().table());
-    if (pass != null) {
-      sources
-          .computeIfAbsent(
-              pass.table(), _ -> new RangeSource(context, chores, pass, inputsOf(pass)))
-          .wanted(from, want);
-    } else {
-      early.add(new Early(from, want));
+  private void serve(NodeId from, List<RangeMessage.Want> wants) {
+    List<ToIntFunction<Answers>> requests = new ArrayList<>();
+    List<RangeMessage.Want> unknown = new ArrayList<>();
+    for (RangeMessage.Want want : wants) {
+      PassOrder pass = passes.get(want.task().table());
+      if (pass == null) {
+        unknown.add(want);
+      } else {
+        sources
+            .computeIfAbsent(pass.table(), _ -> newSource(pass))
+            .wanted(from, want)
+            .ifPresent(requests::add);
+      }
+    }
+    Answers.serve(context, chores, from, requests);
+    if (!unknown.isEmpty()) {
+      early.add(new Early(from, unknown));
       if (early.size() > MOST_EARLY_REQUESTS) {
         early.removeFirst();
       }

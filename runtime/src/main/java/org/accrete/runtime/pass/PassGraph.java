@@ -114,6 +114,21 @@ public final class PassGraph {
     return fragmented.plan().stores().get(pass);
   }
 
+  /**
+   * Whether the pass pulls nothing but partial counts, of which each attempt leaves one for a group
+   * and a slice, and whose slices are disjoint within an attempt.
+   */
+  boolean pullsCounts(int pass) {
+    return isStore(pass)
+        && fragmented.accumulations().stream()
+            .filter(each -> each.number() == pass)
+            .flatMap(each -> each.reduction().stream())
+            .anyMatch(reduction -> !reduction.hasLimbs())
+        && fragmented.plan().pipelines().stream()
+            .flatMap(pipeline -> pipeline.steps().stream())
+            .noneMatch(step -> step instanceof Step.Emit emit && emit.store() == pass);
+  }
+
   /** The columns of the rows that the pass pulls. */
   public List<Type> types(int pass) {
     return pass == scan() ? List.of() : fragmented.channels().get(pass).types();

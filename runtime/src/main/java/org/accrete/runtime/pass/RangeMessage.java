@@ -12,8 +12,12 @@ import org.accrete.runtime.port.PassTask;
 sealed interface RangeMessage {
   PassTask task();
 
-  /** Send these inputs' ranges, each from this position on, as far as one frame holds them. */
-  record Want(PassTask task, long request, int[] inputs, int[] positions) implements RangeMessage {}
+  /** What travels as one frame. */
+  record Frame(List<RangeMessage> messages) {}
+
+  /** Send these inputs' ranges, each from this position on, until the answer has so many bytes. */
+  record Want(PassTask task, long request, int[] inputs, int[] positions, int mostBytes)
+      implements RangeMessage {}
 
   /**
    * The answer to a {@link Want}.

@@ -40,6 +40,9 @@ final class RangePull {
 
   private static final int ANSWERS_REMEMBERED = 32;
 
+  /** A request is for this fraction of the most bytes, and for more if more are expected. */
+  private static final int SHARES_OF_A_SHORT_REQUEST = 128;
+
   private static final class Source {
     final NodeId node;
     final Deque<Integer> inputs = new ArrayDeque<>();
@@ -59,6 +62,7 @@ final class RangePull {
   private final PassTask task;
   private final NodeId self;
   private final int requestRows;
+  private final int requestBytes;
   private final LongSupplier requestIds;
   private final BiConsumer<NodeId, RangeMessage> sender;
   private final int[] positions;
@@ -78,18 +82,21 @@ final class RangePull {
   private int completed;
   private int nextSource;
   private long usualNanos;
+  private boolean hasRepeated;
 
   RangePull(
       PassOrder pass,
       PassTask task,
       NodeId self,
       int requestRows,
+      int requestBytes,
       LongSupplier requestIds,
       BiConsumer<NodeId, RangeMessage> sender) {
     this.pass = pass;
     this.task = task;
     this.self = self;
     this.requestRows = requestRows;
+    this.requestBytes = requestBytes;
     this.requestIds = requestIds;
     this.sender = sender;
     positions = new int[pass.inputs().size()];
@@ -138,9 +145,43 @@ final class RangePull {
   }
 
   private long usualRows(int input) {
-    return pass.inputs().get(input).part().rows()
-        / pass.partitions()
-        / (pass.ofRuns() ? 1 : pass.slices());
+    return pass.inputs().get(input).part().rows() / sharers(input);
+  }
+
+  /** Among so many tasks, the input's rows are shared. */
+  private int sharers(int input) {
+    return pass.inputs().get(input).staysPut()
+        ? 1
+        : pass.partitions() * (pass.ofRuns() ? 1 : pass.slices());
+  }
+
+  /** Whether it has left one edition of a range half way, so that some rows may come twice. */
+  boolean hasRepeated() {
+    return hasRepeated;
+  }
+
+  /**
+   * Asks every source at once, unless the answers might take more than so many bytes. Says how many
+   * they may take.
+   */
+  long askAll(long roomBytes, long nowNanos, BiConsumer<NodeId, RangeMessage> to) {
+    long bytes = sources.stream().mapToLong(this::ampleBytes).sum();
+    if (bytes > roomBytes) {
+      return 0;
+    }
+    for (Source source : sources) {
+      ask(source, ampleBytes(source), nowNanos, to);
+    }
+    return bytes;
+  }
+
+  /** What the source has for this task seldom takes more. */
+  private int ampleBytes(Source source) {
+    long usual =
+        source.inputs.stream()
+            .mapToLong(input -> pass.inputs().get(input).part().bytes() / sharers(input))
+            .sum();
+    return (int) Math.min(requestBytes, 2 * usual + requestBytes / SHARES_OF_A_SHORT_REQUEST);
   }
 
   /** Whether it waits only for sources that are late, or for inputs that have no holder. */
@@ -161,6 +202,7 @@ final class RangePull {
   /** Says whether the piece is the next of its input. If so, the caller must keep its rows. */
   boolean take(RangeMessage.Piece piece) {
     if (piece.edition() != editions[piece.input()]) {
+      hasRepeated |= positions[piece.input()] > 0 && !complete.get(piece.input());
       editions[piece.input()] = piece.edition();
       positions[piece.input()] = 0;
     }
@@ -214,7 +256,7 @@ final class RangePull {
       nextSource = (nextSource + 1) % sources.size();
       source.rests &= nowNanos - source.restsUntilNanos < 0;
       if (!source.rests && source.unanswered < (source.late ? 1 : depth) && peek(source) >= 0) {
-        ask(source, nowNanos);
+        ask(source, requestBytes, nowNanos, sender);
         inWindow += source.late ? 0 : 1;
         passed = -1;
       }
@@ -279,7 +321,7 @@ final class RangePull {
     return source.inputs.isEmpty() ? -1 : source.inputs.getFirst();
   }
 
-  private void ask(Source source, long nowNanos) {
+  private void ask(Source source, int bytes, long nowNanos, BiConsumer<NodeId, RangeMessage> to) {
     int[] inputs = new int[Math.min(source.inputs.size(), MOST_INPUTS_IN_A_REQUEST)];
     int count = 0;
     for (long rows = 0; count < inputs.length && rows < requestRows && peek(source) >= 0; ) {
@@ -296,10 +338,10 @@ final class RangePull {
     long id = requestIds.getAsLong();
     requests.put(id, new Request(source, asked, nowNanos));
     source.unanswered++;
-    sender.accept(
+    to.accept(
         source.node,
         new RangeMessage.Want(
-            task, id, asked, Arrays.stream(asked).map(input -> positions[input]).toArray()));
+            task, id, asked, Arrays.stream(asked).map(input -> positions[input]).toArray(), bytes));
   }
 
   private List<NodeId> holders(int input) {

@@ -1,11 +1,9 @@
 package org.accrete.runtime.pass;
 
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SelectionVectors;
@@ -20,19 +18,16 @@ import org.accrete.runtime.output.SpillableSymbols;
 import org.accrete.runtime.port.PassOrder;
 import org.jspecify.annotations.Nullable;
 
-/** One answer to a maker, which takes ranges until it has a step's rows, or their usual bytes. */
-final class RangeReply implements AutoCloseable {
-  private static final int USUAL_ROW_BYTES = 20;
-
+/** An answer from the files of a load or a table, whose rows it reads and packs. */
+final class RangeReply extends Reply<RangeReply.Range> {
   /** Consecutive rows of a file. */
   record Stretch(Part file, MemorySegment bytes, int start, int length) {}
 
-  /** One partition's rows in one edition of an input. */
-  record Range(long edition, List<Stretch> stretches) {}
+  /** One partition's rows in an input. */
+  record Range(List<Stretch> stretches) {}
 
   private final PassContext context;
   private final PassOrder pass;
-  private final RangeMessage.Want want;
   private final List<Type> types;
   private final SpillableSymbols symbols;
   private final int mostBytes;
@@ -41,20 +36,14 @@ final class RangeReply implements AutoCloseable {
   private final int[] chosen;
   private final @Nullable Partitioner ofHubs;
   private final Map<Part, TableFile> files = new HashMap<>();
-  private final ByteSink columns = new ByteSink();
-  private final List<RangeMessage.Piece> pieces = new ArrayList<>();
-  private final List<Integer> absent = new ArrayList<>();
-  private Optional<String> refusal = Optional.empty();
-  private int readRows;
-  private int pieceBytes;
 
   RangeReply(PassContext context, PassOrder pass, RangeMessage.Want want) {
+    super(want, context.limits().stepRows());
     this.context = context;
     this.pass = pass;
-    this.want = want;
     types = pass.schema().types();
     symbols = new SpillableSymbols(context.memory(), context.heap(), context.workers());
-    mostBytes = USUAL_ROW_BYTES * context.limits().stepRows();
+    mostBytes = mostBytes(context.limits());
     vectorRows =
         Math.clamp(
             mostBytes / Long.BYTES / Math.max(1, types.size()),
@@ -63,27 +52,17 @@ final class RangeReply implements AutoCloseable {
     vector = new long[types.size()][vectorRows];
     chosen = new int[vectorRows];
     ofHubs =
-        pass.route() instanceof Route.Sliced && !pass.ofRuns()
+        pass.route() instanceof Route.Sliced
             ? new Partitioner(types, pass.route(), pass.partitions(), vectorRows)
             : null;
   }
 
-  boolean isFull() {
-    return readRows >= context.limits().stepRows()
-        || pieceBytes >= mostBytes
-        || refusal.isPresent();
-  }
-
-  int readRows() {
-    return readRows;
-  }
-
-  /** Adds what fits of an input's range, from this position on. */
+  @Override
   int add(int input, int from, Range range) {
     List<Stretch> stretches = range.stretches();
     int length = stretches.stream().mapToInt(Stretch::length).sum();
     if (from >= length) {
-      pieces.add(new RangeMessage.Piece(input, from, from, true, 0, 0, range.edition()));
+      addEnd(input, 0, from);
     }
     int position = from;
     int first = 0;
@@ -98,7 +77,7 @@ final class RangeReply implements AutoCloseable {
         while (position < end && !isFull()) {
           int count =
               read(file, stretch.start() + position - first, Math.min(most, end - position));
-          encode(input, range.edition(), position, count, position + count == length);
+          encode(input, position, count, position + count == length);
           position += count;
         }
       }
@@ -112,35 +91,19 @@ final class RangeReply implements AutoCloseable {
     for (int column = 0; column < vector.length; column++) {
       file.read(column, row, count, vector[column]);
     }
-    if ((long) symbols.dictionary().longest() * count * vector.length <= mostBytes) {
-      return count;
-    }
-    int taken = 0;
-    for (long bytes = 0; taken < count && bytes < mostBytes; taken++) {
-      for (int column = 0; column < vector.length; column++) {
-        if (types.get(column) == Type.SYMBOL) {
-          bytes += symbols.dictionary().length(vector[column][taken]);
-        }
-      }
-    }
-    return taken;
+    return rowsOfPiece(types, vector, count, symbols.dictionary(), mostBytes);
   }
 
-  private void encode(int input, long edition, int position, int count, boolean last) {
+  private void encode(int input, int position, int count, boolean last) {
     int rows = pass.inputs().get(input).filtered() ? withoutExcluded(count) : count;
     rows = withoutStrays(rows);
-    // An earlier piece may have failed half way.
-    columns.truncate(pieceBytes);
+    ByteSink columns = beginPiece();
     for (int column = 0; rows > 0 && column < vector.length; column++) {
       boolean areKeys = pass.route().equals(new Route.Hashed(List.of(column)));
       RunLengthCodec.writeTightly(
           columns, types.get(column), vector[column], rows, symbols.dictionary(), areKeys);
     }
-    pieces.add(
-        new RangeMessage.Piece(
-            input, position, position + count, last, rows, columns.size() - pieceBytes, edition));
-    pieceBytes = columns.size();
-    readRows += count;
+    endPiece(input, 0, position, position + count, last, rows);
   }
 
   private int withoutExcluded(int count) {
@@ -173,20 +136,6 @@ final class RangeReply implements AutoCloseable {
       SelectionVectors.compact(column, 0, chosen, count);
     }
     return count;
-  }
-
-  void lacks(int input) {
-    absent.add(input);
-  }
-
-  void refuse(String reason) {
-    refusal = Optional.of(reason);
-  }
-
-  RangeMessage message() {
-    return refusal.isPresent()
-        ? new RangeMessage.Refused(want.task(), refusal.get())
-        : new RangeMessage.Rows(want.task(), want.request(), pieces, absent, columns.take());
   }
 
   @Override

@@ -149,8 +149,8 @@ final class RunMaker extends TaskAttempt {
 
   private GroupedRunWriter newWriter(int channel) {
     List<Type> types = stage.graph.types(channel);
-    heap.charge((long) types.size() * runs.limits().blockRows() * Long.BYTES);
-    return new GroupedRunWriter(context, runs, types, stage.partitions);
+    heap.charge(2L * Reply.mostBytes(context.limits()));
+    return new GroupedRunWriter(context, runs, types, stage.graph.route(channel), stage.partitions);
   }
 
   /** A node's tasks may make no more symbols between them than its heap could hold. */

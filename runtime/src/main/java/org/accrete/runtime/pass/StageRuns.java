@@ -67,6 +67,11 @@ final class StageRuns {
     makings = stage.makings();
   }
 
+  /** Whether the leader has said where the runs are that this pass reads. */
+  synchronized boolean knowsRunsFor(long table) {
+    return directories.containsKey(table);
+  }
+
   synchronized void learn(RunDirectory directory) {
     directories.put(directory.table(), directory);
     orders.remove(passOf(directory.table()));
@@ -104,12 +109,14 @@ final class StageRuns {
     RunDirectory directory = directories.get(order.id() + pass);
     int holder = directory == null ? RunDirectory.AWAITED : directory.holders()[input];
     long rows = Math.max(1, directory == null ? 0 : directory.usualRows());
+    long bytes = directory == null ? 0 : directory.usualBytes();
     PassTask maker = makerOf(pass, input);
     return new PassOrder.Input(
         new Part(
-            maker.table(), maker.partition(), 0, holder == RunDirectory.EMPTY ? 0 : rows, 0, 0),
+            maker.table(), maker.partition(), 0, holder == RunDirectory.EMPTY ? 0 : rows, bytes, 0),
         directory == null || holder < 0 ? List.of() : List.of(directory.nodes().get(holder)),
-        false);
+        false,
+        directory != null && directory.staysPut(input));
   }
 
   private PassTask makerOf(int pass, int input) {
@@ -167,18 +174,25 @@ final class StageRuns {
   }
 
   /** Its runs for this pass. A task that has lost one is no longer held, and so is done again. */
-  RangeSource.Inputs inputsOf(int pass) {
-    return new RangeSource.Inputs() {
+  RangeSource.Inputs<Optional<RunReply.OpenRun>> inputsOf(int pass) {
+    return new RangeSource.Inputs<>() {
       @Override
-      public CompletableFuture<RangeReply.Range> open(int input, PassTask task) {
+      public CompletableFuture<Optional<RunReply.OpenRun>> open(int input, PassTask task) {
         Optional<Held> found = find(makerOf(pass, input));
         if (found.isEmpty()) {
           return CompletableFuture.failedFuture(new PassContext.Absent());
         }
         GroupedRun run = found.get().byPass().get(pass);
         return run == null
-            ? CompletableFuture.completedFuture(new RangeReply.Range(0, List.of()))
-            : context.bytesOf(run.file()).thenApply(bytes -> run.range(task.partition(), bytes));
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : context
+                .bytesOf(run.file())
+                .thenApply(bytes -> Optional.of(new RunReply.OpenRun(run, bytes)));
+      }
+
+      @Override
+      public RunReply reply(RangeMessage.Want want) {
+        return new RunReply(context, want);
       }
 
       @Override

@@ -16,7 +16,7 @@ import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassTask;
 
 /** The inputs of a load's pass on this node. Each is surveyed when it is first asked for. */
-final class SurveyedInputs implements RangeSource.Inputs {
+final class SurveyedInputs implements RangeSource.Inputs<RangeReply.Range> {
   private final PassContext context;
   private final Chores chores;
   private final PassOrder pass;
@@ -49,9 +49,12 @@ final class SurveyedInputs implements RangeSource.Inputs {
 
   @Override
   public CompletableFuture<RangeReply.Range> open(int input, PassTask task) {
-    return survey(input)
-        .thenCompose(files -> open(files, task))
-        .thenApply(stretches -> new RangeReply.Range(0, stretches));
+    return survey(input).thenCompose(files -> open(files, task)).thenApply(RangeReply.Range::new);
+  }
+
+  @Override
+  public RangeReply reply(RangeMessage.Want want) {
+    return new RangeReply(context, pass, want);
   }
 
   private CompletableFuture<List<RangeReply.Stretch>> open(List<Ranges> files, PassTask task) {

@@ -1,15 +1,18 @@
 package org.accrete.runtime.pass;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.RunLengthCodec;
+import org.accrete.core.columns.UnorderedRowCodec;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
@@ -22,6 +25,7 @@ import org.accrete.runtime.port.PassOrder;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
 import org.accrete.runtime.port.PassTask;
+import org.accrete.runtime.port.RuntimeLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +59,9 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
   private volatile PassStatus.@Nullable Failed failed;
   private volatile boolean ticked;
   private volatile boolean released;
+  private volatile boolean ended;
   private @Nullable RangePull pull;
+  private final @Nullable UnorderedRowCodec codec;
 
   TaskAttempt(Workshop workshop, PassOrder pass, PassTask task, Memory memory) {
     this.workshop = workshop;
@@ -65,7 +71,11 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
     symbols = new SpillableSymbols(context.memory(), context.heap(), context.workers());
     runs = new RunContext(memory, symbols.dictionary(), context.runLimits());
     vector = new long[pass.schema().width()][0];
-    status = new PassStatus.Attempt(task, Step.PULLING, 0, Set.of());
+    codec =
+        pass.ofRuns()
+            ? GroupedRunWriter.codec(pass.schema().types(), pass.route(), context.limits())
+            : null;
+    status = new PassStatus.Attempt(task, Step.QUEUED, 0, Set.of());
     forInput = context.time().begin(Activity.WAITING_FOR_INPUT);
   }
 
@@ -100,6 +110,24 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
     return Optional.ofNullable(failed);
   }
 
+  /** Whether it has succeeded, failed or been cancelled. */
+  final boolean hasEnded() {
+    return ended || cancellation.isDone();
+  }
+
+  /** As {@link RangePull#askAll}. Only before it {@linkplain #begin begins}. */
+  final long askAhead(long roomBytes, BiConsumer<NodeId, RangeMessage> sender) {
+    return pass.inputs().isEmpty() || task.slice() == pass.slices()
+        ? 0
+        : puller().askAll(roomBytes, context.scheduler().nanos(), sender);
+  }
+
+  /** It takes no step before this. */
+  final void begin() {
+    status = new PassStatus.Attempt(task, Step.PULLING, 0, Set.of());
+    wake();
+  }
+
   /** Lets it see its timeouts, and the inputs' latest holders. */
   final void tick(PassOrder latest) {
     pass = latest;
@@ -120,7 +148,9 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
   }
 
   private void wake() {
-    if (!released && wakes.getAndIncrement() == 0) {
+    if (!released
+        && (status.step() != Step.QUEUED || cancellation.isDone())
+        && wakes.getAndIncrement() == 0) {
       workshop.chores().make(this::step);
     }
   }
@@ -148,12 +178,7 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
    * Pulling is such a {@code share} of the whole attempt.
    */
   final int pull(RowList.Sink sink, double share) {
-    if (pull == null) {
-      int requestRows = context.limits().stepRows();
-      pull =
-          new RangePull(
-              pass, task, context.self(), requestRows, workshop.requestIds(), context::send);
-    }
+    RangePull pull = puller();
     pull.follow(pass);
     Arrival arrival = arrivals.poll();
     int rows = 0;
@@ -174,6 +199,29 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
     return rows;
   }
 
+  private RangePull puller() {
+    if (pull == null) {
+      RuntimeLimits limits = context.limits();
+      pull =
+          new RangePull(
+              pass,
+              task,
+              context.self(),
+              pass.ofRuns() ? RunReply.mostRows(limits) : limits.stepRows(),
+              Reply.mostBytes(limits),
+              workshop.requestIds(),
+              context::send);
+    }
+    return pull;
+  }
+
+  /** If some rows may have come twice, it forgets all that it has pulled, and says so. */
+  final boolean pullsAfreshIfRepeated() {
+    boolean repeated = pull != null && pull.hasRepeated();
+    pull = repeated ? null : pull;
+    return repeated;
+  }
+
   final boolean hasPulledAll() {
     return pull != null && pull.isComplete();
   }
@@ -184,22 +232,25 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
     for (RangeMessage.Piece piece : answer.pieces()) {
       int end = columns.position() + piece.bytes();
       if (from.take(piece) && piece.rows() > 0) {
-        for (int column = 0; column < vector.length; column++) {
-          vector[column] =
-              vector[column].length < piece.rows() ? new long[piece.rows()] : vector[column];
-          RunLengthCodec.read(
-              columns,
-              pass.schema().types().get(column),
-              vector[column],
-              piece.rows(),
-              symbols.dictionary());
-        }
+        decode(columns, piece.rows());
         sink.add(vector, piece.rows());
         rows += piece.rows();
       }
       columns.position(end);
     }
     return rows;
+  }
+
+  private void decode(ByteBuffer columns, int rows) {
+    Arrays.setAll(vector, column -> vector[column].length < rows ? new long[rows] : vector[column]);
+    if (codec != null) {
+      codec.read(columns, vector, rows, symbols.dictionary());
+      return;
+    }
+    for (int column = 0; column < vector.length; column++) {
+      RunLengthCodec.read(
+          columns, pass.schema().types().get(column), vector[column], rows, symbols.dictionary());
+    }
   }
 
   private void notePulling(RangePull from, double share) {
@@ -237,6 +288,7 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
           } else {
             failed = new PassStatus.Failed(task, context.describe(failure));
           }
+          ended = true;
           workshop.onNews().run();
         });
     workshop.onNews().run();
@@ -245,6 +297,7 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
   private void fail(String reason, boolean recurs) {
     release();
     failed = new PassStatus.Failed(task, reason, recurs);
+    ended = true;
     workshop.onNews().run();
   }
 

@@ -32,15 +32,27 @@ public record PassOrder(
     long sampleBytes,
     boolean ofRuns) {
 
-  /** A file of rows, and the live nodes that should have it, in the order in which to ask them. */
-  public record Input(Part part, List<NodeId> holders, boolean filtered) {}
+  /**
+   * A file of rows, and the live nodes that should have it, in the order in which to ask them.
+   *
+   * @param staysPut whether it is a run that has rows only for the partition of its own task
+   */
+  public record Input(Part part, List<NodeId> holders, boolean filtered, boolean staysPut) {
+    public Input(Part part, List<NodeId> holders, boolean filtered) {
+      this(part, holders, filtered, false);
+    }
+  }
 
   /**
    * Whether the task needs any of the input's rows. Two attempts may leave a run's rows in
    * different orders, so its ranges cannot be shared out among slices.
    */
   public boolean needs(PassTask task, int input) {
-    return !ofRuns || (inputs.get(input).part().rows() > 0 && input % slices == task.slice());
+    Input run = inputs.get(input);
+    return !ofRuns
+        || (run.part().rows() > 0
+            && input % slices == task.slice()
+            && (!run.staysPut() || run.part().partition() == task.partition()));
   }
 
   public long inputRows() {

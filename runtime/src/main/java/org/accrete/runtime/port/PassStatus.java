@@ -48,7 +48,9 @@ public record PassStatus(
     STARVED,
     WRITING,
     /** It holds no more memory, and waits for the part's other holders. */
-    COPYING
+    COPYING,
+    /** It was dealt together with others, and waits for its turn. */
+    QUEUED
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.accrete.runtime.port;
 
+import java.util.BitSet;
 import java.util.List;
 import org.accrete.core.env.NodeId;
 
@@ -9,12 +10,21 @@ import org.accrete.core.env.NodeId;
  *
  * @param table the pass's
  * @param usualRows of a run that has any
+ * @param usualBytes the same
  * @param holders for each input, a place among the {@code nodes}, {@link #AWAITED} or {@link
  *     #EMPTY}
+ * @param staying the inputs that have rows only for their own partitions, as a {@link BitSet}'s
+ *     bytes
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RunDirectory(
-    long table, Version version, long usualRows, List<NodeId> nodes, int[] holders) {
+    long table,
+    Version version,
+    long usualRows,
+    long usualBytes,
+    List<NodeId> nodes,
+    int[] holders,
+    byte[] staying) {
   /** No node has the run now. */
   public static final int AWAITED = -1;
 
@@ -23,4 +33,10 @@ public record RunDirectory(
 
   /** Different for every directory of a pass. */
   public record Version(long term, int number) {}
+
+  /** Whether the input is among those that are {@code staying}. */
+  public boolean staysPut(int input) {
+    return input / Byte.SIZE < staying.length
+        && (staying[input / Byte.SIZE] >> (input % Byte.SIZE) & 1) != 0;
+  }
 }

@@ -27,6 +27,11 @@ public record TaskSummary(
    */
   @SuppressWarnings("ArrayRecordComponent")
   public record Output(int pass, long rows, long bytes, long mostRows, byte[] partitions) {
+    /** Whether all its rows are for this partition. */
+    public boolean isOnlyFor(int partition) {
+      return mostRows == rows && BitSet.valueOf(partitions).get(partition);
+    }
+
     /** Both runs together. No partition then has more than the {@code mostRows}. */
     public Output plus(Output other) {
       BitSet both = BitSet.valueOf(partitions);

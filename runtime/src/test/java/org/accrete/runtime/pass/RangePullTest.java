@@ -133,6 +133,7 @@ class RangePullTest {
         TASK,
         node(0),
         2 * LENGTH,
+        1 << 10,
         new AtomicLong()::incrementAndGet,
         (to, message) -> sent.add(new Sent(to, (RangeMessage.Want) message)));
   }
