@@ -21,7 +21,7 @@ import org.accrete.core.plan.Store.Merge;
  * Tries each key's best candidate first, where a {@code min} or {@code max} is chosen from many
  * rows of one input that must each be looked up in other relations. If that candidate passes, no
  * other can matter. Finding it reads the candidates where they lie; only the keys whose best one
- * fails are joined in full, so the worst case is two local passes more than the clause as written.
+ * fails are joined in full, so the worst case is one local pass more than the clause as written.
  */
 final class SpeculativeTop1 implements Pass {
   private static final int FEWEST_CANDIDATES = 10;
@@ -94,34 +94,28 @@ final class SpeculativeTop1 implements Pass {
   }
 
   /**
-   * Adds four relations: the keys asked for, each one's best candidate, those of the best that
-   * passed the checks, and the keys that are left. Returns a clause that copies the third, and one
-   * that joins the fourth in full.
+   * Adds two relations: each key's best candidate, and those of the best that passed the checks.
+   * Returns a clause that copies the second, and one that joins the other keys in full.
    */
   private static List<Clause> rewrite(
       Parts parts, Merge merge, RelationNames names, List<Definition> added) {
     Clause clause = parts.clause();
     String name = clause.head().relation();
     List<Register> row = clause.head().variables();
-    Atom asked = Atom.of(names.next("keys of %s", name), keyOf(clause));
     Atom best = Atom.of(names.next("best candidates for %s", name), row);
     Atom passed = Atom.of(names.next("confirmed candidates for %s", name), row);
-    Atom left = Atom.of(names.next("remaining keys of %s", name), keyOf(clause));
     List<Goal> checked = Lists.plus(parts.checks(), parts.candidates());
     Goal unconfirmed = new Goal.Absent(Atom.of(passed.relation(), keyOf(clause)));
-    added.add(Definition.of(Merge.SET, List.of(clause.with(asked, parts.asking()))));
+    Goal asked = new Goal.Match(Atom.of(best.relation(), keyOf(clause)));
     added.add(
         Definition.of(
-            merge, List.of(clause.with(best, List.of(new Goal.Match(asked), parts.candidates())))));
+            merge, List.of(clause.with(best, Lists.plus(parts.asking(), parts.candidates())))));
     added.add(
         Definition.of(
             merge, List.of(clause.with(passed, Lists.plus(checked, new Goal.Match(best))))));
-    added.add(
-        Definition.of(
-            Merge.SET, List.of(clause.with(left, List.of(new Goal.Match(asked), unconfirmed)))));
     return List.of(
         clause.with(clause.head(), List.of(new Goal.Match(passed))),
-        clause.with(clause.head(), Lists.plus(checked, new Goal.Match(left))));
+        clause.with(clause.head(), Lists.concat(checked, List.of(asked, unconfirmed))));
   }
 
   private static List<Register> keyOf(Clause clause) {

@@ -56,6 +56,8 @@ public final class AccessPathEnumerator {
 
   private static final double NEIGHBOURING_KEYS = 2;
 
+  private static final double LEAST_SHARE_NOT_IN = 1.0 / 16;
+
   private final Map<String, RelationStats> relations;
   private final IndexCatalogue indexes;
   private final int partitions;
@@ -432,11 +434,19 @@ public final class AccessPathEnumerator {
       partial.probe(match, index);
     } else {
       double passing =
-          Math.min(Heuristics.DEFAULT_SELECTIVITY, goal instanceof Goal.Match ? found : 1);
+          Math.min(
+              Heuristics.DEFAULT_SELECTIVITY,
+              goal instanceof Goal.Match ? found : shareNotIn(index, before));
       partial.updateEstimate(cost -> cost.times(passing));
       partial.check(goal, atom, index);
     }
     return partial;
+  }
+
+  /** A relation that is negated is taken to lie within a scanned one, if that has as many rows. */
+  private static double shareNotIn(Index negated, PartialPlan before) {
+    double share = 1 - negated.rows() / before.estimate().rows();
+    return before.joinsDone() == 1 && share >= 0 ? Math.max(share, LEAST_SHARE_NOT_IN) : 1;
   }
 
   /** Only estimates: the clause will be cut here, and each part planned by itself. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
@@ -23,6 +25,7 @@ public final class InterestingKeys {
 
   private final Map<String, List<Use>> uses = new HashMap<>();
   private final Predicate<String> isSmall;
+  private final Function<String, Optional<List<Integer>>> storedKeys;
 
   private record Use(Clause clause, Goal goal, List<Register> group) {}
 
@@ -36,7 +39,9 @@ public final class InterestingKeys {
   record Need(List<List<Integer>> keys, boolean exact, boolean probes) {}
 
   /** A join with a relation that is small takes place wherever the rows of the other lie. */
-  public InterestingKeys(Predicate<String> isSmall) {
+  public InterestingKeys(
+      Predicate<String> isSmall, Function<String, Optional<List<Integer>>> storedKeys) {
+    this.storedKeys = storedKeys;
     this.isSmall = isSmall;
   }
 
@@ -56,10 +61,27 @@ public final class InterestingKeys {
   List<Need> of(String relation) {
     return uses.getOrDefault(relation, List.of()).stream()
         .limit(MOST_USES)
-        .map(this::needOf)
+        .flatMap(use -> Stream.of(needOf(use), nearness(use)))
         .filter(need -> !need.keys().isEmpty())
         .distinct()
         .toList();
+  }
+
+  /** Rows that lie by the key of a large relation that is finished need not be sent to it. */
+  private Need nearness(Use use) {
+    Atom atom = use.goal().tableAtom().orElseThrow();
+    List<List<Integer>> keys = new ArrayList<>();
+    for (Goal.Match partner :
+        Lists.ofKind(Goal.Match.class, Lists.minus(use.clause().body(), use.goal()))) {
+      Atom other = partner.atom();
+      storedKeys
+          .apply(other.relation())
+          .filter(key -> !isSmall.test(other.relation()) && other.columns().containsAll(key))
+          .map(other::at)
+          .filter(atom.variables()::containsAll)
+          .ifPresent(variables -> keys.add(atom.columnsOf(variables)));
+    }
+    return new Need(keys.stream().distinct().toList(), false, false);
   }
 
   private Need needOf(Use use) {

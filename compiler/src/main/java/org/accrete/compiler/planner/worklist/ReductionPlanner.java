@@ -26,6 +26,12 @@ import org.accrete.core.plan.Store.Merge;
  */
 public record ReductionPlanner(Definition rows, int groupColumns, Worklist worklist) {
   /**
+   * A hub may have so many partitions' share of the rows. Its groups are large, so it has far less
+   * than that of the partial aggregates.
+   */
+  private static final int SHARES_OF_A_HUB = 16;
+
+  /**
    * A {@code count} column keeps a key's witnesses in one partition, which a large key fills, and
    * in a hash table, which is slower than grouping them afterwards unless they come many times
    * each.
@@ -99,9 +105,6 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
         && rows.clauses().stream().allMatch(this::spreadsByFirstColumn);
   }
 
-  /**
-   * Partial aggregates are far less skewed than the rows, so a hub may have two partitions' share.
-   */
   private boolean spreadsByFirstColumn(Clause clause) {
     List<Register> first = groupOf(clause).subList(0, 1);
     int partitions = worklist.context().partitions();
@@ -109,7 +112,7 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
       RelationStats stats = worklist.known(atom.relation()).orElseThrow();
       List<Integer> column = atom.only(first::contains).columns();
       if (stats.distinct(column) >= (double) RelationStats.KEYS_PER_PARTITION * partitions
-          && stats.largestHubFraction(column.getFirst()) * partitions <= 2) {
+          && stats.largestHubFraction(column.getFirst()) * partitions <= SHARES_OF_A_HUB) {
         return true;
       }
     }

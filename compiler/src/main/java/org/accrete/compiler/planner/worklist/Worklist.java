@@ -78,7 +78,10 @@ public final class Worklist {
   public Worklist(PlanningContext context) {
     this.context = context;
     indexes = new IndexCatalogue(context);
-    keys = new InterestingKeys(name -> known(name).filter(indexes::isSmall).isPresent());
+    keys =
+        new InterestingKeys(
+            name -> known(name).filter(indexes::isSmall).isPresent(),
+            name -> known(name).flatMap(RelationStats::storedKey));
   }
 
   public PlanningContext context() {
