@@ -35,8 +35,8 @@ final class GroupedRunWriter implements AutoCloseable {
   /** However short memory is, a section has so many vectors. */
   private static final int FEWEST_VECTORS = 64;
 
-  /** A piece has at most so many vectors. The longer it is, the closer its rows' keys lie. */
-  private static final int VECTORS_OF_A_PIECE = 4;
+  /** A piece has at most this fraction of a step's rows. In a long one, the keys lie close. */
+  private static final int PIECES_OF_A_STEP = 4;
 
   private final PassContext context;
   private final List<Type> types;
@@ -84,7 +84,7 @@ final class GroupedRunWriter implements AutoCloseable {
     return Math.clamp(
         Reply.mostBytes(limits) / Long.BYTES / Math.max(1, width),
         1,
-        VECTORS_OF_A_PIECE * limits.vectorRows());
+        Math.ceilDiv(limits.stepRows(), PIECES_OF_A_STEP));
   }
 
   /** For the pieces of rows that have this route. */

@@ -20,9 +20,6 @@ final class SmallAttempts {
   /** The answers that wait for an attempt's turn may take this fraction of the heap. */
   private static final int HEAP_TO_ANSWERS = 16;
 
-  /** With two, one pulls while the other sorts. */
-  private static final int FEWEST_PLACES = 2;
-
   /**
    * @param group of those that have the same, at most twice as many as there are places have begun
    * @param askedBytes what it has asked for ahead of its turn
@@ -57,7 +54,7 @@ final class SmallAttempts {
     sendWants();
     boolean failed = entries.keySet().stream().anyMatch(each -> each.failed().isPresent());
     entries.keySet().removeIf(TaskAttempt::hasEnded);
-    int places = Math.max(FEWEST_PLACES, context.workers());
+    int places = context.workers();
     int free = places;
     Map<Long, Integer> inMemory = new HashMap<>();
     for (Map.Entry<TaskAttempt, Entry> each : entries.entrySet()) {

@@ -60,12 +60,14 @@ final class TaskDrills {
 
   private static final DrillSettings USUAL = DrillSettings.slow(5).withVectorsOf(16).withTasks();
 
+  private static final DrillSettings SMALL = USUAL.withSmallTasks();
+
   static final List<Drill> ALL =
       List.of(
-          inEachStep("TASKS_KILLED", FaultType.KILL, FaultType.POWER_CUT),
-          inEachStep("TASKS_PAUSED", FaultType.PAUSE),
-          inEachStep("TASKS_WIPED", FaultType.EMPTY_DISK, FaultType.ROT_IN_EVERY_FILE),
-          inEachStep("TASKS_CUT_OFF", FaultType.PARTITION, FaultType.ONE_WAY_PARTITION),
+          inEachStep("TASKS_KILLED", USUAL, FaultType.KILL, FaultType.POWER_CUT),
+          inEachStep("TASKS_PAUSED", USUAL, FaultType.PAUSE),
+          inEachStep("TASKS_WIPED", USUAL, FaultType.EMPTY_DISK, FaultType.ROT_IN_EVERY_FILE),
+          inEachStep("TASKS_CUT_OFF", USUAL, FaultType.PARTITION, FaultType.ONE_WAY_PARTITION),
           new Drill("TASKS_COUNTED_AFRESH", USUAL, TaskDrills::countedAfresh),
           new Drill(
               "TASKS_MADE_IN_SLICES", DrillSettings.slow(3).withTasks(), TaskDrills::inSlices),
@@ -76,15 +78,28 @@ final class TaskDrills {
               "TASKS_BEYOND_LIMITS",
               DrillSettings.of(4).withVectorsOf(64).withTasks(),
               TaskDrills::beyondLimits),
-          new Drill("TASKS_THAT_ARE_TOO_LONG", USUAL, TaskDrills::tooLong));
+          new Drill("TASKS_THAT_ARE_TOO_LONG", USUAL, TaskDrills::tooLong),
+          inEachStep(
+              "SMALL_TASKS_UNDER_FAULTS",
+              SMALL,
+              FaultType.KILL,
+              FaultType.PAUSE,
+              FaultType.EMPTY_DISK,
+              FaultType.PARTITION),
+          new Drill("SMALL_TASKS_OF_A_LOST_NODE", SMALL, TaskDrills::ofALostNode),
+          new Drill("SMALL_TASKS_BESIDE_A_SLOW_NODE", SMALL, TaskDrills::besideASlowNode),
+          new Drill(
+              "SMALL_TASKS_ASK_BY_MACHINE",
+              DrillSettings.of(12).withRealLimits().withSmallTasks(),
+              TaskDrills::byMachine));
 
   private TaskDrills() {}
 
   /** The leader is the victim in every other step, and the seed decides in which. */
-  private static Drill inEachStep(String name, FaultType... faults) {
+  private static Drill inEachStep(String name, DrillSettings settings, FaultType... faults) {
     return new Drill(
         name,
-        USUAL,
+        settings,
         cluster -> {
           Example job = job(COUNTS + JOINS, members(cluster.random(), 150, 6));
           int turn = cluster.random().below(2);
@@ -165,6 +180,25 @@ final class TaskDrills {
         FaultType.SLOW_PROCESSORS, cluster.random().pick(cluster.workers()), 300 * SECOND);
     QueryReport ended = finishAsTasks(cluster, again(cluster, first));
     cluster.assertAtMost("times as long", ended.seconds() / calm.seconds(), 2.5);
+  }
+
+  /** Rows that are exchanged and then stay put take a frame each way for each pair of nodes. */
+  private static void byMachine(DrillCluster cluster) {
+    String rules =
+        """
+        .decl next(particle: number, min halo: number) .output next
+        next(q, a) :- member(p, 0, h), q = h + p, member(q, 1, a).
+        """;
+    long first =
+        cluster.submitClustered(job(rules, members(cluster.random(), 3_000, 6)), "particle");
+    finishAsTasks(cluster, first);
+    int[] frames = {0};
+    cluster
+        .network()
+        .watch(frame -> frames[0] += frame.traffic() == Network.Traffic.RANGES ? 1 : 0);
+    finishAsTasks(cluster, again(cluster, first));
+    double pairs = Math.pow(cluster.nodes().size(), 2);
+    cluster.assertAtMost("frames for each pair of nodes", frames[0] / pairs, 3);
   }
 
   /** Only the log tells the next leader of the error, once the task's node has gone too. */

@@ -51,7 +51,7 @@ final class PassFlaws {
           new Flaw(
               "TWO_ATTEMPTS_AT_A_COUNT_ADD_UP",
               drill("TASKS_COUNTED_AFRESH"),
-              edit("GroupAggregator", "if (cover.add(slice)) {", "if (true) {")),
+              edit("PartMaker", "if (pullsAfreshIfRepeated()) {", "if (false) {")),
           new Flaw(
               "A_LOST_RUN_PASSES_FOR_EMPTY",
               drill("TASKS_COUNTED_AFRESH"),
