@@ -53,6 +53,7 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Window;
 
 /**
  * Plans all strata of a query at once, as a {@link FusedPlan}. Unlike {@link Planner} it sees no
@@ -106,6 +107,7 @@ public final class FusedPlanner {
   private final List<Definition> views = new ArrayList<>();
   private final List<Definition> lackingViews = new ArrayList<>();
   private final List<String> checks = new ArrayList<>();
+  private final List<FusedPlan.Totals> totals = new ArrayList<>();
   private final StageBuilder stage = new StageBuilder();
   private final Map<String, Integer> levelByRelation = new HashMap<>();
   private final Map<Integer, Integer> levelByStore = new HashMap<>();
@@ -315,9 +317,10 @@ public final class FusedPlanner {
   }
 
   private static boolean isFusible(LogicalProgram.Stratum stratum) {
+    Definition.Method method = stratum.definitions().getFirst().method();
     boolean groups =
         !stratum.isRecursive()
-            && stratum.definitions().getFirst().method() instanceof Definition.GroupBy;
+            && (method instanceof Definition.GroupBy || method instanceof Definition.RunningTotal);
     return (groups || stratum.isPlain())
         && stratum.definitions().stream().noneMatch(each -> each.form() instanceof Definition.Keyed)
         && stratum.clauses().stream()
@@ -348,6 +351,14 @@ public final class FusedPlanner {
     Definition first = stratum.definitions().getFirst();
     if (first.method() instanceof Definition.GroupBy groupBy) {
       addReduction(first, groupBy, stores, level);
+    } else if (first.method()
+        instanceof Definition.RunningTotal(int columns, var order, long limit)) {
+      totals.add(
+          new FusedPlan.Totals(
+              level + 1,
+              stores.storeOf(first.name()),
+              stores.add(first.name(), first.types(), Store.Merge.SET),
+              new Window.RunningTotal(columns, order, limit, false)));
     }
     return true;
   }
@@ -420,6 +431,7 @@ public final class FusedPlanner {
                 requireNonNull(levelByStore.get(((Step.Emit) each.steps().getLast()).store())))
             .toList(),
         stores.fetches(),
+        List.copyOf(totals),
         given,
         checks.stream().map(stores::storeOf).toList(),
         answers,

@@ -22,6 +22,7 @@ public record FusedPlan(
     StagePlan stage,
     List<Integer> levels,
     List<Fetch> fetches,
+    List<Totals> totals,
     Map<String, Integer> given,
     List<Integer> checks,
     Map<String, Integer> answers,
@@ -53,6 +54,12 @@ public record FusedPlan(
 
   /** No index serves, so the plan cannot answer a query in which a row comes to probe the store. */
   public record Unindexed(int store) implements Fetch {}
+
+  /**
+   * Before a level begins, one store gets another's rows with their running totals, which start
+   * from 0 in each of the window's groups.
+   */
+  public record Totals(int level, int rows, int results, Window.RunningTotal window) {}
 
   /** The ids of all the tables that it reads. */
   public List<Long> tables() {

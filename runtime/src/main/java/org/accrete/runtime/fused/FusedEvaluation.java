@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -29,6 +30,7 @@ import org.accrete.runtime.operator.FusedFragments;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PipelineCounters;
 import org.accrete.runtime.operator.PlanFragment;
+import org.accrete.runtime.output.RunningTotals;
 import org.accrete.runtime.output.WindowSorter;
 import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.StageUsage;
@@ -103,7 +105,9 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     }
     int widest = stores.stream().mapToInt(store -> store.types().size()).max().orElse(0);
     fired = new long[widest][scratch.vectorRows()];
-    lastLevel = plan.levels().stream().reduce(0, Math::max);
+    lastLevel =
+        Stream.concat(plan.levels().stream(), plan.totals().stream().map(FusedPlan.Totals::level))
+            .reduce(0, Math::max);
   }
 
   SymbolDictionary symbols() {
@@ -169,23 +173,43 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
   }
 
   private RowBlock rowsOf(int store, Ordering order) {
+    int rows = partition.store(store).facts().size();
+    long[][] columns = columnsOf(store, new Window.Sort(order.keys()));
+    return new RowBlock(
+        plan.stage().stores().get(store).readTypes(),
+        columns,
+        order.isLimited() ? keepFirst(columns, rows, order) : rows,
+        symbols);
+  }
+
+  /** A store's rows, in the window's order if it has one. */
+  private long[][] columnsOf(int store, Window window) {
     RowList facts = partition.store(store).facts();
     List<Type> types = plan.stage().stores().get(store).readTypes();
     budget.takeHeap((long) types.size() * facts.size() * Long.BYTES);
     long[][] columns = new long[types.size()][facts.size()];
-    if (!order.isSorted() || facts.size() == 0) {
+    if ((window.order().isEmpty() && window.groupColumns() == 0) || facts.size() == 0) {
       RowCursor.of(facts).fill(columns, 0, facts.size());
     } else {
-      try (WindowSorter sorter =
-          new WindowSorter(types, new Window.Sort(order.keys()), new RunContext(memory, symbols))) {
+      try (WindowSorter sorter = new WindowSorter(types, window, new RunContext(memory, symbols))) {
         sorter.sorted(RowCursor.of(facts)).fill(columns, 0, facts.size());
       }
     }
-    return new RowBlock(
-        types,
-        columns,
-        order.isLimited() ? keepFirst(columns, facts.size(), order) : facts.size(),
-        symbols);
+    return columns;
+  }
+
+  /** {@link RunningTotals} reads each group's start from a further column, which here is all 0. */
+  private void addTotals(FusedPlan.Totals totals) {
+    Window.RunningTotal window = totals.window();
+    int rows = partition.store(totals.rows()).facts().size();
+    budget.worked(rows);
+    long[][] columns = columnsOf(totals.rows(), window);
+    List<long[]> withStarts = new ArrayList<>(List.of(columns));
+    withStarts.add(window.groupColumns(), new long[rows]);
+    new RunningTotals(
+            new Window.RunningTotal(window.groupColumns() + 1, List.of(), window.limit(), false),
+            (_, kept) -> partition.merge(totals.results(), columns, kept))
+        .add(withStarts.toArray(long[][]::new), rows);
   }
 
   /** Moves the first rows of each group to the front, and says how many there are. */
@@ -257,6 +281,7 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
       return false;
     }
     level++;
+    plan.totals().stream().filter(each -> each.level() == level).forEach(this::addTotals);
     firing.clear();
     for (PlanFragment start : fragments.starts()) {
       if (plan.levels().get(start.number()) != level) {

@@ -4,13 +4,13 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Window;
 
 /** Applies a {@link Window.RunningTotal} to rows that are in its order, and overwrites them. */
-final class RunningTotals implements RowList.Sink {
+public final class RunningTotals implements RowList.Sink {
   private final long limit;
   private final RowList.Sink output;
   private final long[] group;
   private long total;
 
-  RunningTotals(Window.RunningTotal window, RowList.Sink output) {
+  public RunningTotals(Window.RunningTotal window, RowList.Sink output) {
     this.output = output;
     limit = window.limit();
     group = new long[window.groupColumns()];

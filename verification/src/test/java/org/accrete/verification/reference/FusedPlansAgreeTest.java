@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -30,6 +31,36 @@ class FusedPlansAgreeTest {
   @Test
   void onRandomProgramsThatProbeOneInputFromTheOthers() {
     assertAtLeast(0.1, FusedTrial.Ending.ANSWERED_THROUGH_INDEXES, trials(1, 0));
+  }
+
+  @Test
+  void onRandomProgramsWithRanksAndLimits() {
+    long answered =
+        IntStream.range(0, PROGRAMS / 4)
+            .parallel()
+            .filter(seed -> {
+              Example example =
+                  Example.draw(new SeededRandom(seed), Dialect.ORDERED, ExampleSize.SMALL);
+              return trial(example, seed, "", 0.3, 1 << 20) == FusedTrial.Ending.ANSWERED;
+            })
+            .count();
+    assertTrue(answered >= PROGRAMS / 40, answered + " were answered");
+  }
+
+  @Test
+  void aRankNeedsNoStages() {
+    Example example =
+        Example.of(
+            """
+            .decl stay(p: number, s: number) stay(s % 3, s * 7919 % 1009) :- s = range(0, 900).
+            .decl step(p: number, n: number, s: number)
+            step(p, n, s) :- stay(p, s), n = count : { stay(p, t), t < s }.
+            ?- step(p, n, s), step(p, n + 1, t).
+            """,
+            Map.of(), ExampleSize.LARGE);
+    for (int seed = 0; seed < 4; seed++) {
+      assertEquals(FusedTrial.Ending.ANSWERED, trial(example, seed, "", 1, 1 << 20));
+    }
   }
 
   /** Each input in turn is stored, and each of the others is given with this chance. */
