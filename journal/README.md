@@ -148,6 +148,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [realistic workloads](decisions/realistic-workloads.md) | A universe with a real run's statistics, a graph with many routes, and the baseline on them |
 | [raw output](decisions/raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
 | [the record of a simulation](decisions/simulation-record.md) | A data set records its run, and the leader refuses an append from another |
+| [fields in some snapshots](decisions/partial-fields.md) | A run gains fields later and loads without particles, and one particle is a small query |
 | [missing snapshots](decisions/missing-snapshots.md) | The library steps through the snapshots that were loaded, and keeps its cached counts |
 
 | the code | |

@@ -227,6 +227,7 @@ class Cluster:
         append=False,
         replace=False,
         same_run=False,
+        catalogues_only=False,
         progress=None,
     ):
         """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
@@ -234,9 +235,10 @@ class Cluster:
         `snapshots` is one number, a pair (first, last) with both included, a range, or text such as
         "0-52,54". `types` lists the particle types, and `fields` further fields, such as
         ["Group/*", "PartType1/Coordinates"]. With `append`, snapshots that the data set has
-        already are left out, and with `replace` they are replaced. `same_run` states that they are
-        of the data set's run, should their files not show it. The nodes read the folder if they
-        may, and otherwise this machine does.
+        already gain only the `fields` that they lack, and with `replace` they are replaced.
+        `same_run` states that they are of the data set's run, should their files not show it.
+        `catalogues_only` leaves out the particles, if the folder has any. The nodes read the folder
+        if they may, and otherwise this machine does.
         """
         existing = self._find(dataset) if append or replace else None
         stored = existing["relations"] if existing else []
@@ -250,6 +252,7 @@ class Cluster:
             "types": [] if types is None else selections.particle_types(types),
             "fields": fields.split(",") if isinstance(fields, str) else list(fields or []),
             "same_run": same_run,
+            "catalogues_only": catalogues_only,
             "replace": replace,
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:
@@ -261,6 +264,7 @@ class Cluster:
             types=source["types"],
             fields=source["fields"],
             same_run=same_run,
+            catalogues_only=catalogues_only,
             append=append,
             replace=replace,
         )

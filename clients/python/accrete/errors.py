@@ -9,6 +9,7 @@ _KEYWORDS = {
     "--append": "append=True",
     "--replace": "replace=True",
     "--same-run": "same_run=True",
+    "--catalogues-only": "catalogues_only=True",
     "--save-as": "save_as=",
     "--dataset": "dataset=",
     "--param": "params=",

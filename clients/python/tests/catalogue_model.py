@@ -58,7 +58,8 @@ def is_stale(version: Version, name: str) -> bool:
 
 
 def derived(version: Version, sources: list[str]) -> Relation:
-    rows = version[sources[0]].rows.difference(*(version[each].rows for each in sources[1:]))
+    first = numbers(row[0] for row in version[sources[0]].rows)
+    rows = first.difference(*(version[each].rows for each in sources[1:]))
     return Relation(rows, reads=tuple((each, version[each].stamp) for each in sources))
 
 
@@ -139,10 +140,15 @@ class History:
                 elif rows and name in self.now and self.now[name].simulated:
                     self.now[name] = self.now[name].having(self.now[name].rows | rows)
             self.snapshots.add(number)
+            self._read_snapshot(number)
 
     def replace_snapshot(self) -> None:
         for number in self._pick(sorted(self.snapshots)[: len(self.snapshots) - 1]):
             self._load_snapshot(self.name, number, replace=True)
+            for name, old in self.now.items():
+                if old.simulated:
+                    self.now[name] = old.having(old.rows)
+            self._read_snapshot(number)
 
     def drop_snapshot(self) -> None:
         for number in self._pick(sorted(self.snapshots)[: len(self.snapshots) - 1]):
@@ -150,7 +156,7 @@ class History:
             self.snapshots.remove(number)
             for name, old in self.now.items():
                 if old.simulated:
-                    self.now[name] = old.having(old.rows - self.of_snapshot[number][name])
+                    self.now[name] = old.having(old.rows - self._rows_of(name, number))
 
     def check(self) -> None:
         tagged = {f"{self.name}@{tag}": version for tag, version in self.tags.items()}
@@ -166,6 +172,12 @@ class History:
         for name in self._unary():
             if not is_stale(self.now, name):
                 assert self._ask(name) == self.now[name].rows, name
+
+    def _read_snapshot(self, number: int) -> None:
+        """Follows each load of a whole snapshot."""
+
+    def _rows_of(self, name: str, number: int) -> Rows:
+        return self.of_snapshot[number][name]
 
     def _refused(self) -> list[str]:
         refused = []
@@ -197,8 +209,9 @@ class History:
         self.cluster.load(self.name, {name: sorted(rows)}, schema=schema, **how)
 
     def _load_snapshot(self, dataset: str, number: int, **how: bool) -> Any:
-        run = self.folder / "run"
-        return self.cluster.load_simulation(dataset, run, snapshots=number, fields=FIELDS, **how)
+        """Naming the fields again would bring back those that were dropped."""
+        run, fields = self.folder / "run", None if any(how.values()) else FIELDS
+        return self.cluster.load_simulation(dataset, run, snapshots=number, fields=fields, **how)
 
     def _read_alone(self, number: int) -> dict[str, Rows]:
         if number not in _SNAPSHOT_ROWS:

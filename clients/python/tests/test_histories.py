@@ -13,6 +13,8 @@ from support import eventually
 pytest.importorskip("h5py")
 pytest.importorskip("pandas")
 
+from field_model import FieldHistory, write_run_with_mini_snapshots  # noqa: E402
+
 from made_up_simulation import write_simulation  # noqa: E402
 
 pytestmark = pytest.mark.filterwarnings("ignore::accrete.ProgramWarning")
@@ -52,6 +54,18 @@ STEPS = {
     "repartition": 1,
 }
 
+FIELD_STEPS = {
+    "add_field": 10,
+    "drop_field": 2,
+    "save_field": 3,
+    "refresh": 4,
+    "tag": 2,
+    "restore": 2,
+    "add_snapshot": 4,
+    "replace_snapshot": 2,
+    "drop_snapshot": 2,
+}
+
 
 def repartition(history: History, node: StoredNode) -> None:
     before = history.cluster.status()["partitions"]
@@ -76,5 +90,20 @@ def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Pa
                 repartition(history, node)
             else:
                 getattr(history, step)()
+            history.check()
+        history.check_queries()
+
+
+@pytest.mark.parametrize("seed", [FIRST_SEED, FIRST_SEED + 1])
+def test_fields_and_the_snapshots_that_they_lack_equal_a_models(seed: int, tmp_path: Path) -> None:
+    write_run_with_mini_snapshots(tmp_path / "run")
+    with stored_node("origins-6", tmp_path) as node:
+        history = FieldHistory(node.start(), *STARTS["origins-6"], tmp_path, seed)
+        counts = FIELD_STEPS.values()
+        steps = history.chance.sample(list(FIELD_STEPS), sum(counts), counts=counts)
+        # The append settles the origin of the relation that an earlier release stored.
+        for step in ["append"] + ["add_snapshot"] * 3 + steps:
+            print(step)
+            getattr(history, step)()
             history.check()
         history.check_queries()

@@ -72,32 +72,15 @@ def test_a_relation_that_is_dropped_during_an_append_stays_dropped(
     assert {row[0] for row in stored_rows(cluster, name, "scale")} == {6, 7}
 
 
-def test_a_field_that_begins_in_an_append_is_in_all_of_its_snapshots(
-    cluster: Any, run: Path, name: str
+@pytest.mark.parametrize("order", [(4, 5), (5, 4)])
+def test_appends_in_either_order_record_which_snapshots_have_a_field(
+    cluster: Any, run: Path, name: str, order: tuple[int, int]
 ) -> None:
     cluster.load_simulation(name, run, snapshots=0, fields=FIELDS)
-    with pytest.raises(accrete.InputError, match="lack SubhaloSpin"):
-        cluster.load_simulation(name, run, snapshots="4-5", append=True)
-
-
-def test_an_append_is_refused_if_another_has_begun_a_field_that_it_lacks(
-    cluster: Any, run: Path, name: str
-) -> None:
-    cluster.load_simulation(name, run, snapshots=0, fields=FIELDS)
-    lacking = begin_append(cluster, name, run, 4)
-    begin_append(cluster, name, run, 5)()
-    with pytest.raises(accrete.AccreteError, match="now has SubhaloSpin"):
-        lacking()
-
-
-def test_a_field_is_left_out_if_another_append_has_brought_haloes_without_it(
-    cluster: Any, run: Path, name: str
-) -> None:
-    cluster.load_simulation(name, run, snapshots=0, fields=FIELDS)
-    having = begin_append(cluster, name, run, 5)
-    begin_append(cluster, name, run, 4)()
-    having()
-    assert "SubhaloSpin" not in origins(cluster, name)
+    for commit in [begin_append(cluster, name, run, number) for number in order]:
+        commit()
+    assert cluster.describe(name)["dataset"]["simulation"]["lacking"] == {"SubhaloSpin": "4"}
+    assert {row[0] // 10**12 for row in stored_rows(cluster, name, "SubhaloSpin")} == {5}
 
 
 def test_rows_that_were_appended_to_a_simulations_relation_are_never_dropped(

@@ -333,7 +333,8 @@ paths:
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
                 stored_relations: {type: object, additionalProperties: {type: integer}, description: "The relations that the simulation gave that data set, with their loaded_rows. The source then has no others and is refused if it lacks one"}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
-                fields: {type: array, items: {type: string}, description: "Further fields, such as Group/*; the recorded ones if left out"}
+                fields: {type: array, items: {type: string}, description: "Further fields, such as Group/*, beside the recorded ones. They are also read from the chosen snapshots that are loaded without them"}
+                catalogues_only: {type: boolean, description: "Leaves out the particles, even if the folder has them"}
                 compare_every_byte: {type: boolean}
       responses: *source
   /api/v1/sources/checks:
@@ -788,7 +789,7 @@ components:
         simulation:
           type: object
           description: Where the rows of a load or a backup come from. Only the first of its relations has this
-          properties: {added: *simulation, skipped: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}}
+          properties: {added: *simulation, skipped: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}, filled: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}, description: The loaded snapshots that gain fields}, asked: {type: array, items: *string}}
         tag: {type: object, description: "In a backup, the tag whose first relation this is. Pass it on unchanged"}
         history: {type: object, description: "In a backup, where its rows came from. Pass it on unchanged"}
     Simulation:
@@ -799,6 +800,9 @@ components:
         box_size: {type: number, description: 0 if the files give none}
         types: {type: array, items: {type: integer}, description: The particle types that were chosen; empty for all}
         fields: {type: array, items: *string, description: The patterns that chose further fields}
+        lacking: {type: object, additionalProperties: *string, description: "By relation, the snapshots for which a field was not loaded, such as 0-52,54"}
+        dropped_fields: {type: array, items: *string, description: The relations that appends leave out until they are asked for again}
+        catalogues_only: {type: boolean, description: Whether it has no particles}
         subhaloes: {type: boolean, description: False for friends-of-friends groups}
         parameters: {type: object, additionalProperties: *string}
         tracers: {type: array, items: {type: object}, description: "Particles by which later snapshots are recognised. Pass them on unchanged"}
@@ -813,6 +817,7 @@ components:
         haloes: {type: integer, description: "-1 if it is unknown"}
         particle_digest: *string
         halo_digest: *string
+        without_groups: {type: boolean, description: Whether its catalogue is known to have no group}
     Dataset:
       type: object
       properties:

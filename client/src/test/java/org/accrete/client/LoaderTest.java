@@ -127,7 +127,20 @@ class LoaderTest {
     Loader loader = nodes.client(Duration.ofMinutes(1)).load("sky", true, (_, _) -> {});
     LoadApi.Simulation run =
         new LoadApi.Simulation(
-            "/run", null, null, null, List.of(0), null, null, null, null, null, null, null, null);
+            "/run",
+            null,
+            null,
+            null,
+            List.of(0),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     assertEquals(
         "they differ",
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());

@@ -140,9 +140,11 @@ public record LoadApi(String id) {
    * @param scaleFactors those of its snapshots, if it has no record. With {@code types}, the source
    *     then gives it one, even if no snapshot is new.
    * @param types the particle types
-   * @param fields patterns such as {@code Group/*}; if there are none, those that are recorded
+   * @param fields patterns such as {@code Group/*}, beside the recorded ones. They are also read
+   *     from the chosen snapshots that the data set has without them.
    * @param replace whether the chosen snapshots are read even if they are recorded
    * @param sameRun states that they are of the recorded run, should the files not show it
+   * @param cataloguesOnly leaves out the particles, even if the folder has them
    */
   public record Simulation(
       String folder,
@@ -157,7 +159,8 @@ public record LoadApi(String id) {
       @Nullable List<String> fields,
       @Nullable Boolean compareEveryByte,
       @Nullable Boolean replace,
-      @Nullable Boolean sameRun) {
+      @Nullable Boolean sameRun,
+      @Nullable Boolean cataloguesOnly) {
     public Simulation comparingEveryByte() {
       return new Simulation(
           folder,
@@ -172,7 +175,8 @@ public record LoadApi(String id) {
           fields,
           true,
           replace,
-          sameRun);
+          sameRun,
+          cataloguesOnly);
     }
 
     /**
@@ -198,7 +202,12 @@ public record LoadApi(String id) {
           fields,
           compareEveryByte,
           false,
-          sameRun);
+          sameRun,
+          cataloguesOnly);
+    }
+
+    public boolean readsOnlyCatalogues() {
+      return Boolean.TRUE.equals(cataloguesOnly) || (recorded != null && recorded.cataloguesOnly());
     }
 
     /** The snapshots that are chosen, whether they are skipped or not. */

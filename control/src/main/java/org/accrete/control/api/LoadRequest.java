@@ -68,6 +68,11 @@ public record LoadRequest(
 
   /** The same load, which changes all these relations. It appends to what it leaves of them. */
   public LoadRequest removing(Removal removed, List<RelationSchema> changed) {
+    List<String> others =
+        changed.stream()
+            .filter(each -> !relations.contains(each))
+            .map(RelationSchema::relation)
+            .toList();
     return new LoadRequest(
         requestId,
         dataset,
@@ -75,7 +80,7 @@ public record LoadRequest(
         true,
         clusterBy,
         repeatable,
-        simulation,
+        simulation.map(run -> run.withoutRowsOf(others)),
         clusterByRelation,
         Optional.of(removed),
         tags,

@@ -337,7 +337,11 @@ public final class DatasetManager {
     workingState.put(
         dataset
             .with(List.copyOf(byName.values()), version)
-            .recording(simulation)
+            .recording(
+                simulation.map(run ->
+                    run.holding(relation ->
+                        byName.containsKey(relation)
+                            && byName.get(relation).origin().followsSimulation())))
             .appendedAt(lastAppend));
     return version;
   }

@@ -93,6 +93,10 @@ record Removals(Catalogue state, DatasetManager datasets) {
                 .find(relation.relation())
                 .ifPresent(stored -> decided.check(target, stored.version(), dataset.version()));
           }
+          // A field that has been added meanwhile would keep the rows of these snapshots.
+          dataset.relations().stream()
+              .filter(each -> !load.replacesRelations() && each.origin().losesSnapshots())
+              .forEach(stored -> decided.check(target, stored.version(), dataset.version()));
         });
   }
 

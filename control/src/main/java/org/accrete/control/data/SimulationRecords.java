@@ -57,6 +57,7 @@ final class SimulationRecords {
     SimulationRecord merged;
     try {
       merged = load.simulation().get().addedTo(kept, relations);
+      merged = new LoadedFields(dataset, load).record(merged, kept);
     } catch (InputError error) {
       throw Refusal.badRequest("data set " + load.dataset() + " cannot take " + error.getMessage());
     }
@@ -73,8 +74,7 @@ final class SimulationRecords {
    * replaced since an append began, its rows may be the very ones that were taken out.
    */
   static void checkNotOvertaken(LoadEntry load, Optional<DatasetEntry> dataset) {
-    List<Integer> brought =
-        load.request().simulation().map(run -> run.added().numbers()).orElse(List.of());
+    List<Integer> brought = load.request().simulation().map(SimulationLoad::read).orElse(List.of());
     if (load.request().removal().isEmpty()
         && load.version() > 0
         && dataset

@@ -3,7 +3,10 @@ package org.accrete.control.data;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager.Addition;
@@ -11,12 +14,14 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetEntry.StoredRelation;
 import org.accrete.core.simulation.FieldPattern;
+import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 
 /**
  * Invariant: a data set has each of a simulation's relations for all of its snapshots or for none,
- * and a load of snapshots changes no other relation. The reader chose the load's relations from a
- * listing that may since have been outdated, so the choice is made again in the commit.
+ * apart from its {@link LoadedFields}, and a load of snapshots changes no other relation. The
+ * reader chose the load's relations from a listing that may since have been outdated, so the choice
+ * is made again in the commit.
  */
 record SnapshotCoverage(Catalogue state, DatasetEntry dataset, LoadRequest load) {
   /** The additions that the data set takes. Refuses if it has a relation that they lack. */
@@ -24,42 +29,39 @@ record SnapshotCoverage(Catalogue state, DatasetEntry dataset, LoadRequest load)
     if (!load.append() || load.simulation().isEmpty()) {
       return additions;
     }
-    SimulationRecord added = load.simulation().get().added();
+    SimulationLoad simulation = load.simulation().get();
+    SimulationRecord added = simulation.added();
     SimulationRecord others =
         dataset
             .simulation()
             .orElse(added)
             .without(load.removedSnapshots())
             .without(added.numbers());
-    Map<String, Long> brought = new TreeMap<>();
-    additions.forEach(each -> brought.put(each.schema().relation(), each.loadedRows()));
+    Set<String> brought =
+        additions.stream().map(each -> each.schema().relation()).collect(Collectors.toSet());
     Map<String, Boolean> takesRows = new TreeMap<>();
     for (StoredRelation stored : dataset.relations()) {
       takesRows.put(
           stored.name(), stored.origin().followsSimulation() || added.describes(stored.name()));
       if (stored.origin().losesSnapshots()
           && state.rows(stored) > 0
-          && !brought.containsKey(stored.name())
-          && mayHaveRows(stored.name(), added, brought.getOrDefault(FieldPattern.GROUPS, 1L))) {
+          && !brought.contains(stored.name())
+          && !FieldPattern.isField(stored.name())
+          && !added.snapshots().isEmpty()) {
         throw Refusal.failed(
             "data set %s now has %s, which this load does not bring for its snapshots; append again"
                 .formatted(dataset.name(), stored.name()));
       }
     }
-    long groups = dataset.find(FieldPattern.GROUPS).map(state::rows).orElse(1L);
+    Predicate<String> mayBegin =
+        relation ->
+            FieldPattern.isField(relation)
+                ? !simulation.leavesOut(relation, others)
+                : others.snapshots().isEmpty();
     return additions.stream()
         .filter(each ->
             Optional.ofNullable(takesRows.get(each.schema().relation()))
-                .orElseGet(() -> !mayHaveRows(each.schema().relation(), others, groups)))
+                .orElseGet(() -> mayBegin.test(each.schema().relation())))
         .toList();
-  }
-
-  /** The first snapshots of a run have no haloes or stars, and so none of their fields. */
-  private static boolean mayHaveRows(String relation, SimulationRecord run, long groups) {
-    String table = FieldPattern.tableOf(relation);
-    return run.snapshots().stream()
-        .anyMatch(each ->
-            table.isEmpty()
-                || (table.equals(FieldPattern.GROUPS) ? groups : run.rowsOf(table, each)) > 0);
   }
 }

@@ -26,7 +26,7 @@ import org.accrete.core.simulation.SnapshotList;
  * With {@code relation}, it takes another of that simulation's relations.
  *
  * @param binding of these inputs, and of the program's others
- * @param notes the gaps in those snapshots
+ * @param notes the gaps in those snapshots, and in the fields that the query reads
  */
 record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
   /** The measurements of haloes that a simulation gives for each of its snapshots, or for none. */
@@ -78,6 +78,10 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         unbound.add(input.name());
       }
     }
+    others
+        .read()
+        .forEach(input ->
+            noteOfField(datasets.apply(input.dataset()), input.relation()).ifPresent(notes::add));
     return new RecordedSnapshots(
         new CompiledQuery.Binding(stored.ids(), List.copyOf(read), List.copyOf(unbound)),
         notes.stream().distinct().toList());
@@ -95,6 +99,17 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         .filter(run -> run.describes(relation) || MEASURED.contains(relation))
         .flatMap(_ -> dataset.find(SimulationLoad.SCALE))
         .map(_ -> dataset);
+  }
+
+  private static Optional<String> noteOfField(DatasetEntry dataset, String relation) {
+    return dataset
+        .simulation()
+        .map(run -> run.lacking().get(relation))
+        .map(lacking ->
+            NameLimit.shortened(
+                "%s in %s was not loaded for these snapshots, so it has no rows there: %s."
+                    .formatted(relation, dataset.name(), lacking),
+                QueryOutcome.LONGEST_REASON));
   }
 
   private static Optional<String> note(DatasetEntry dataset) {

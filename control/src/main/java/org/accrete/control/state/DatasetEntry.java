@@ -343,7 +343,11 @@ public record DatasetEntry(
   public DatasetEntry keeping(Predicate<String> stays, long next) {
     List<StoredRelation> rest = relations.stream().filter(each -> stays.test(each.name())).toList();
     Optional<SimulationRecord> kept =
-        simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
+        simulation
+            .filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())))
+            .map(run ->
+                run.dropping(
+                    relations.stream().map(StoredRelation::name).filter(stays.negate()).toList()));
     return new DatasetEntry(
         name,
         owner,

@@ -63,6 +63,30 @@ public record FieldPattern(String table, String dataset) {
     return prefix.lookingAt() ? prefix.group() : "";
   }
 
+  /**
+   * Whether a relation of this name may be a field, or the list of groups that goes with theirs.
+   */
+  public static boolean isField(String relation) {
+    return !tableOf(relation).isEmpty();
+  }
+
+  /** Whether a load of these patterns gives the relation, if the files have it. */
+  public static boolean anyGives(List<String> patterns, String relation) {
+    return patterns.stream()
+        .map(FieldPattern::parse)
+        .anyMatch(each ->
+            relation.equals(GROUPS) ? each.tables().contains(GROUPS) : each.chooses(relation));
+  }
+
+  static int typeOf(String table) {
+    return Integer.parseInt(table.substring(PARTICLES.length()));
+  }
+
+  /** Whether it names one dataset. */
+  public boolean isExact() {
+    return !dataset.contains("*");
+  }
+
   public List<String> tables() {
     return Stream.concat(
             Stream.of(GROUPS, SUBHALOES),

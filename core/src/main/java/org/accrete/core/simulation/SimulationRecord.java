@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.wire.Tag;
@@ -25,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param fields the patterns that chose further fields; absent from the JSON of older backups
  * @param tracers those of its latest snapshot that had any; likewise
  * @param sources those of its latest loads, each once; likewise
+ * @param lacking by relation, the snapshots for which a stored field was not loaded, as a {@link
+ *     SnapshotList}; likewise. Any other stored field is whole.
+ * @param droppedFields the relations that appends leave out, although a pattern chooses them;
+ *     likewise
+ * @param cataloguesOnly whether it has no particles
  */
 public record SimulationRecord(
     @Tag(1) String code,
@@ -35,7 +42,10 @@ public record SimulationRecord(
     @Tag(6) List<SnapshotHeader> snapshots,
     @Tag(7) @Nullable List<String> fields,
     @Tag(8) @Nullable List<Tracers> tracers,
-    @Tag(9) @Nullable List<RunSource> sources) {
+    @Tag(9) @Nullable List<RunSource> sources,
+    @Tag(10) @Nullable Map<String, String> lacking,
+    @Tag(11) @Nullable List<String> droppedFields,
+    @Tag(12) boolean cataloguesOnly) {
 
   /** The remedy for a snapshot of another run. */
   public static final String OTHER_RUN =
@@ -48,9 +58,11 @@ public record SimulationRecord(
     fields = fields == null ? List.of() : fields;
     tracers = tracers == null ? List.of() : tracers;
     sources = sources == null ? List.of() : sources;
+    lacking = lacking == null ? Map.of() : lacking;
+    droppedFields = droppedFields == null ? List.of() : droppedFields;
   }
 
-  /** A record with no tracers or sources. */
+  /** A record of particles and whole fields, with no tracers or sources. */
   public SimulationRecord(
       String code,
       double boxSize,
@@ -59,7 +71,19 @@ public record SimulationRecord(
       Map<String, String> parameters,
       List<SnapshotHeader> snapshots,
       List<String> fields) {
-    this(code, boxSize, types, subhaloes, parameters, snapshots, fields, List.of(), List.of());
+    this(
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        fields,
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        false);
   }
 
   @Override
@@ -72,7 +96,18 @@ public record SimulationRecord(
     List<Tracers> latest =
         candidates.max(Comparator.comparingInt(Tracers::snapshot)).stream().toList();
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, snapshots, fields, latest, sources);
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        fields,
+        latest,
+        sources,
+        lacking,
+        droppedFields,
+        cataloguesOnly);
   }
 
   @Override
@@ -85,12 +120,120 @@ public record SimulationRecord(
     List<RunSource> last =
         all.toList().reversed().stream().distinct().limit(MOST_SOURCES).toList().reversed();
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, snapshots, fields, tracers, last);
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        fields,
+        tracers,
+        last,
+        lacking,
+        droppedFields,
+        cataloguesOnly);
   }
 
   @Override
   public List<String> fields() {
     return Objects.requireNonNull(fields);
+  }
+
+  @Override
+  public Map<String, String> lacking() {
+    return Objects.requireNonNull(lacking);
+  }
+
+  @Override
+  public List<String> droppedFields() {
+    return Objects.requireNonNull(droppedFields);
+  }
+
+  /** The snapshots for which a field was not loaded, if the data set has it at all. */
+  public SnapshotList lacking(String relation) {
+    String listed = lacking().get(relation);
+    return listed == null ? SnapshotList.of(List.of()) : SnapshotList.parse(listed);
+  }
+
+  /** The same, in which each of these fields lacks the snapshots that pass its test. */
+  public SimulationRecord lacking(
+      Collection<String> relations, Function<String, Predicate<SnapshotHeader>> lacks) {
+    Map<String, String> lists = new TreeMap<>();
+    for (String relation : relations) {
+      List<Integer> numbers =
+          snapshots.stream().filter(lacks.apply(relation)).map(SnapshotHeader::number).toList();
+      if (!numbers.isEmpty()) {
+        lists.put(relation, SnapshotList.of(numbers).toString());
+      }
+    }
+    return withFields(lists, droppedFields());
+  }
+
+  /** The same, for a data set in which these relations are the simulation's. */
+  public SimulationRecord holding(Predicate<String> isStored) {
+    Map<String, String> lists = new TreeMap<>(lacking());
+    lists.keySet().removeIf(isStored.negate());
+    return withFields(lists, droppedFields().stream().filter(isStored.negate()).toList());
+  }
+
+  /** The same, once the data set has lost these relations. */
+  public SimulationRecord dropping(List<String> relations) {
+    Stream<String> chosen =
+        relations.stream().filter(each -> FieldPattern.anyGives(fields(), each));
+    Map<String, String> lists = new TreeMap<>(lacking());
+    relations.forEach(lists::remove);
+    return withFields(
+        lists, Stream.concat(droppedFields().stream(), chosen).distinct().sorted().toList());
+  }
+
+  SimulationRecord withFields(Map<String, String> lists, List<String> dropped) {
+    return new SimulationRecord(
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        fields,
+        tracers,
+        sources,
+        lists,
+        dropped,
+        cataloguesOnly);
+  }
+
+  /** The same, with these patterns in place of its own. */
+  public SimulationRecord choosing(List<String> patterns) {
+    return new SimulationRecord(
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        patterns,
+        tracers,
+        sources,
+        lacking,
+        droppedFields,
+        cataloguesOnly);
+  }
+
+  /** The same run, of which no particles are loaded. */
+  public SimulationRecord withoutParticles() {
+    return new SimulationRecord(
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        snapshots,
+        fields,
+        tracers,
+        sources,
+        lacking,
+        droppedFields,
+        true);
   }
 
   /** Whether two quantities are equal, given that some files hold 32-bit floats. */
@@ -100,9 +243,10 @@ public record SimulationRecord(
 
   /** Whether the relation is one of those that say which snapshots and particles there are. */
   public boolean describes(String relation) {
-    return relation.equals(SimulationLoad.MEMBER)
-        || relation.equals(SimulationLoad.SCALE)
-        || (subhaloes && relation.equals(SimulationLoad.RANKED));
+    return relation.equals(SimulationLoad.SCALE)
+        || (!cataloguesOnly
+            && (relation.equals(SimulationLoad.MEMBER)
+                || (subhaloes && relation.equals(SimulationLoad.RANKED))));
   }
 
   /** How many subhaloes or particles of one type are loaded from a snapshot, by their table. */
@@ -112,7 +256,7 @@ public record SimulationRecord(
     }
     return table.equals(FieldPattern.SUBHALOES)
         ? snapshot.haloes()
-        : snapshot.particlesOfType(typeOf(table));
+        : snapshot.particlesOfType(FieldPattern.typeOf(table));
   }
 
   /** Whether the fields of this table of the files can be loaded. */
@@ -120,25 +264,37 @@ public record SimulationRecord(
     return switch (table) {
       case FieldPattern.GROUPS -> snapshots.stream().allMatch(snapshot -> snapshot.haloes() >= 0);
       case FieldPattern.SUBHALOES -> subhaloes;
-      default -> types.isEmpty() || types.contains(typeOf(table));
+      default -> !cataloguesOnly && (types.isEmpty() || types.contains(FieldPattern.typeOf(table)));
     };
-  }
-
-  private static int typeOf(String table) {
-    return Integer.parseInt(table.substring(FieldPattern.PARTICLES.length()));
   }
 
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
     return new SimulationRecord(
-        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields, tracers, sources);
+        code,
+        boxSize,
+        types,
+        subhaloes,
+        parameters,
+        List.copyOf(others),
+        fields,
+        tracers,
+        sources,
+        lacking,
+        droppedFields,
+        cataloguesOnly);
   }
 
   public SimulationRecord without(Collection<Integer> dropped) {
     Set<Integer> numbers = Set.copyOf(dropped);
     return with(snapshots.stream().filter(each -> !numbers.contains(each.number())).toList())
+        .lacking(lacking().keySet(), relation -> among(lacking(relation)))
         .tracing(tracers().stream().filter(each -> !numbers.contains(each.snapshot())))
         .from(numbers.containsAll(numbers()) ? Stream.empty() : sources().stream());
+  }
+
+  static Predicate<SnapshotHeader> among(SnapshotList numbers) {
+    return snapshot -> numbers.contains(snapshot.number());
   }
 
   public List<Integer> numbers() {
@@ -159,7 +315,7 @@ public record SimulationRecord(
   }
 
   /**
-   * The snapshots of this record and of some others, with this one's types.
+   * The snapshots of this record and of some others, with this one's types and the patterns of all.
    *
    * @throws InputError unless they are all of one run, and in order of time
    */
@@ -171,11 +327,27 @@ public record SimulationRecord(
       other.requireRunOf(this, all);
       all.putAll(other.parameters);
       other.snapshots.forEach(
-          snapshot -> byNumber.merge(snapshot.number(), snapshot, SimulationRecord::unchanged));
+          snapshot -> byNumber.merge(snapshot.number(), snapshot, SnapshotHeader::unchanged));
     }
     List<SnapshotHeader> inOrder = List.copyOf(byNumber.values());
-    requireOrderOfTime(inOrder);
-    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder, fields())
+    SnapshotHeader.requireOrderOfTime(inOrder);
+    List<String> patterns =
+        Stream.concat(fields().stream(), others.stream().flatMap(other -> other.fields().stream()))
+            .distinct()
+            .toList();
+    return new SimulationRecord(
+            code,
+            boxSize,
+            types,
+            subhaloes,
+            all,
+            inOrder,
+            FieldPattern.canonical(patterns),
+            tracers,
+            sources,
+            lacking,
+            droppedFields,
+            cataloguesOnly)
         .tracing(
             Stream.concat(
                 tracers().stream(), others.stream().flatMap(other -> other.tracers().stream())))
@@ -204,23 +376,34 @@ public record SimulationRecord(
       throw otherRun("box size", box(), run.box());
     } else if (subhaloes != run.subhaloes) {
       throw otherHaloes();
-    } else if (!fields().equals(run.fields())) {
-      throw otherFields(run.fields());
+    } else if (cataloguesOnly != run.cataloguesOnly) {
+      throw new InputError(
+          place(),
+          cataloguesOnly
+              ? "it comes without its particles, and the data set's other snapshots have theirs"
+              : "it comes with its particles, and the data set has only catalogues",
+          "Load it into a data set of its own. Its haloes have the same ids there.");
     }
+    requireParametersOf(known);
+  }
+
+  /**
+   * Fails if a part of a loaded snapshot's files, such as its catalogue alone, is of another run.
+   */
+  public void requireOwn(SimulationRecord part) {
+    if (part.boxSize != 0 && boxSize != 0 && !areClose(part.boxSize, boxSize)) {
+      throw part.otherRun("box size", part.box(), box());
+    }
+    part.requireParametersOf(parameters);
+  }
+
+  private void requireParametersOf(Map<String, String> known) {
     parameters.forEach((name, value) -> {
       String theirs = Objects.requireNonNullElse(known.get(name), value);
       if (!value.equals(theirs)) {
         throw otherRun(name, value, theirs);
       }
     });
-  }
-
-  InputError otherFields(List<String> theirs) {
-    return new InputError(
-        place(),
-        "the data set's other snapshots were loaded "
-            + (theirs.isEmpty() ? "without --fields" : "with --fields " + String.join(",", theirs)),
-        "Append without --fields, or drop the data set and load all of its snapshots again.");
   }
 
   InputError otherHaloes() {
@@ -235,36 +418,5 @@ public record SimulationRecord(
 
   private String box() {
     return boxSize == 0 ? "not given" : Double.toString(boxSize);
-  }
-
-  /** Returns the one that says more. */
-  static SnapshotHeader unchanged(SnapshotHeader loaded, SnapshotHeader now) {
-    loaded
-        .differenceFrom(now)
-        .ifPresent(difference -> {
-          throw new InputError(
-              "snapshot " + loaded.number(),
-              "it has been rewritten since it was loaded, or is from another run: " + difference,
-              "Load another run into a data set of its own. If the snapshot was written again, load it with --snapshots %d --replace."
-                  .formatted(loaded.number()));
-        });
-    return loaded.particles().isEmpty() ? now : loaded;
-  }
-
-  /** Equal factors are sound: a run may write its last moment twice, or have no expansion. */
-  private static void requireOrderOfTime(List<SnapshotHeader> snapshots) {
-    for (int index = 1; index < snapshots.size(); index++) {
-      SnapshotHeader earlier = snapshots.get(index - 1);
-      SnapshotHeader later = snapshots.get(index);
-      if (later.scaleFactor() < earlier.scaleFactor()
-          && !areClose(earlier.scaleFactor(), later.scaleFactor())) {
-        throw new InputError(
-            "snapshot " + later.number(),
-            "its scale factor, %s, is out of order: snapshot %d has %s"
-                .formatted(later.scaleFactor(), earlier.number(), earlier.scaleFactor()),
-            "One of the two is from another run, or has the wrong number. Leave it out with"
-                + " --snapshots.");
-      }
-    }
   }
 }

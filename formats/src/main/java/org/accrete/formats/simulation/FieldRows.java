@@ -1,12 +1,16 @@
 package org.accrete.formats.simulation;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.FieldPattern;
@@ -15,6 +19,7 @@ import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.SplitRows;
 import org.accrete.formats.hdf5.Hdf5Column;
 import org.accrete.formats.hdf5.Hdf5Field;
+import org.accrete.formats.hdf5.Hdf5Object;
 
 /**
  * Turns the chosen fields of one snapshot into relations. A particle's field is keyed by its id and
@@ -119,26 +124,30 @@ final class FieldRows {
     };
   }
 
-  private List<Hdf5Field> fieldsOf(Keyed table) {
-    return table
-        .rows()
-        .inFirstChunk(
-            "",
-            group ->
-                group.names().stream()
-                    .filter(name ->
-                        patterns.stream()
-                            .anyMatch(
-                                each -> each.chooses(FieldPattern.relation(table.name(), name))))
-                    .flatMap(name ->
-                        group.find(name).stream()
-                            .flatMap(dataset -> Hdf5Field.of(name, dataset).stream()))
-                    .filter(field ->
-                        field.type() != Type.SYMBOL
-                            && field.components() <= MOST_COMPONENTS
-                            && !field.name().contains("/"))
-                    .toList())
-        .orElse(List.of());
+  /** A field that the last chunk has and the first lacks is not absent: reading it will fail. */
+  private Collection<Hdf5Field> fieldsOf(Keyed table) {
+    Map<String, Hdf5Field> fields = new LinkedHashMap<>();
+    JoinedTable rows = table.rows();
+    Stream.of(
+            rows.inFirstChunk("", group -> chosenIn(group, table)),
+            rows.inLastChunk(group -> chosenIn(group, table)))
+        .flatMap(found -> found.orElse(List.of()).stream())
+        .forEach(field -> fields.putIfAbsent(field.name(), field));
+    return fields.values();
+  }
+
+  private List<Hdf5Field> chosenIn(Hdf5Object group, Keyed table) {
+    return group.names().stream()
+        .filter(name ->
+            patterns.stream()
+                .anyMatch(each -> each.chooses(FieldPattern.relation(table.name(), name))))
+        .flatMap(name ->
+            group.find(name).stream().flatMap(dataset -> Hdf5Field.of(name, dataset).stream()))
+        .filter(field ->
+            field.type() != Type.SYMBOL
+                && field.components() <= MOST_COMPONENTS
+                && !field.name().contains("/"))
+        .toList();
   }
 
   private SplitRows groups(Keyed table) {

@@ -28,10 +28,15 @@ final class HaloCursor {
 
   /** Without subhaloes, {@code haloes} is {@code groups}. */
   HaloCursor(JoinedTable groups, JoinedTable haloes, JoinedTable particles, OpenColumns columns) {
+    this(groups, haloes, particles.index(), particles.rows(), columns);
+  }
+
+  /** For a type of which the snapshot has so many particles. */
+  HaloCursor(
+      JoinedTable groups, JoinedTable haloes, int type, long particles, OpenColumns columns) {
     this.groups = groups;
     this.haloes = haloes;
-    this.particles = particles.rows();
-    int type = particles.index();
+    this.particles = particles;
     String offsets = haloes.group() + "OffsetType";
     groupLengths = columns.integers(groups, "GroupLenType", type);
     lengths = columns.integers(haloes, haloes.group() + "LenType", type);

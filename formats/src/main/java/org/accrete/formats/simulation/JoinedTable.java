@@ -1,5 +1,6 @@
 package org.accrete.formats.simulation;
 
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +111,17 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
       }
     }
     return Optional.empty();
+  }
+
+  /** Looks at the table's group in the last chunk, if that has rows of it. */
+  <T> Optional<T> inLastChunk(Function<Hdf5Object, T> use) {
+    Path last = chunks.ends().getLast();
+    if (rows() == 0 || rowsIn(ChunkHeader.read(last)) == 0) {
+      return Optional.empty();
+    }
+    try (Hdf5File file = Hdf5File.open(last)) {
+      return file.root().find(group).map(use);
+    }
   }
 
   /** The chunks' headers, whose counts must add up. */

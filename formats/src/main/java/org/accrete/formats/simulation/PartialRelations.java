@@ -8,10 +8,12 @@ import java.util.Set;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.FieldPattern;
 
 /**
  * A data set has each of a simulation's relations for all of its snapshots or for none, since no
- * rule can tell a snapshot whose stars are unknown from one that has none.
+ * rule can tell a snapshot whose stars are unknown from one that has none. The fields that a user
+ * chooses are another matter ({@link FieldChoice}).
  */
 final class PartialRelations {
   /** Those that a snapshot's files may be unable to give. */
@@ -38,7 +40,8 @@ final class PartialRelations {
   static Set<RelationSchema> of(
       List<SnapshotFiles> snapshots,
       List<? extends List<? extends RowSource>> sources,
-      Optional<Map<String, Long>> stored) {
+      Optional<Map<String, Long>> stored,
+      boolean subhaloes) {
     Set<RelationSchema> partial = new HashSet<>();
     for (int index = 0; index < snapshots.size(); index++) {
       List<RelationSchema> given = sources.get(index).stream().map(RowSource::schema).toList();
@@ -61,11 +64,14 @@ final class PartialRelations {
       }
       if (stored.isPresent()) {
         Set<String> names = stored.get().keySet();
-        given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add);
+        given.stream()
+            .filter(
+                each -> !names.contains(each.relation()) && !FieldPattern.isField(each.relation()))
+            .forEach(partial::add);
       }
     }
     for (RelationSchema relation : MEASURED) {
-      if (isMeasuredInPart(relation, snapshots, sources, stored.orElse(Map.of()))) {
+      if (isMeasuredInPart(relation, snapshots, sources, stored.orElse(Map.of()), subhaloes)) {
         partial.add(relation);
       }
     }
@@ -77,7 +83,8 @@ final class PartialRelations {
       RelationSchema relation,
       List<SnapshotFiles> snapshots,
       List<? extends List<? extends RowSource>> sources,
-      Map<String, Long> stored) {
+      Map<String, Long> stored,
+      boolean subhaloes) {
     boolean isStored = stored.getOrDefault(relation.relation(), 0L) > 0;
     boolean someHave = false;
     boolean someLack =
@@ -89,9 +96,7 @@ final class PartialRelations {
       } else if (hasSplits(given, SimulationRelations.CATALOGUE)) {
         someLack = true;
         // The codes give whole groups no velocity, so a stored one is the user's own.
-        if (isStored
-            && (relation.equals(SimulationRelations.POSITION)
-                || hasSplits(given, SimulationRelations.RANKED))) {
+        if (isStored && (relation.equals(SimulationRelations.POSITION) || subhaloes)) {
           throw cannotGive(relation, snapshots.get(index));
         }
       }

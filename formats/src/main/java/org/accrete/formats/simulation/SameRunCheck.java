@@ -7,11 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.simulation.RunSource;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotHeader;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.hdf5.Hdf5File;
 import org.accrete.formats.hdf5.Hdf5Object;
@@ -25,6 +28,9 @@ import org.accrete.formats.hdf5.Hdf5Object;
 final class SameRunCheck {
   /** GADGET-4 and AREPO have the first two, and SWIFT the first and the last. */
   private static final List<String> SETTINGS = List.of("Parameters", "Config", "Code");
+
+  private static final String REMEDY =
+      "If it is of the same run, say --same-run. Otherwise load it into a data set of its own.";
 
   private SameRunCheck() {}
 
@@ -56,17 +62,38 @@ final class SameRunCheck {
     }
   }
 
+  /**
+   * Asks the same of files from which a loaded snapshot is to gain fields. A digest that equals the
+   * recorded one is the usual sign.
+   */
+  static void runOnLoaded(
+      SimulationRecord recorded, List<SnapshotHeader> filled, RunSource source) {
+    Map<Integer, SnapshotHeader> loaded =
+        recorded.snapshots().stream()
+            .collect(Collectors.toMap(SnapshotHeader::number, each -> each));
+    if (recorded.sources().stream().noneMatch(each -> each.folder().equals(source.folder()))
+        && filled.stream()
+            .noneMatch(
+                now -> Objects.requireNonNull(loaded.get(now.number())).canBeComparedWith(now))) {
+      throw new InputError(
+          "snapshot " + filled.getFirst().number(),
+          "it may be from another run: it lies in another folder, and its haloes and particles"
+              + " cannot be compared with the loaded ones",
+          REMEDY);
+    }
+  }
+
   private static InputError inDoubt(SnapshotFiles snapshot, String reason) {
     return new InputError(
         "snapshot " + snapshot.number(),
         "it may be from another run: %s, and its folder has none of the loaded snapshots"
             .formatted(reason),
-        "If it is of the same run, say --same-run. Otherwise load it into a data set of its own.");
+        REMEDY);
   }
 
   private static Map<String, List<String>> settingsOf(SnapshotFiles snapshot) {
     Map<String, List<String>> settings = new TreeMap<>();
-    try (Hdf5File file = Hdf5File.open(snapshot.particles().paths().getFirst())) {
+    try (Hdf5File file = Hdf5File.open(snapshot.paths().getFirst())) {
       for (String name : SETTINGS) {
         for (Hdf5Object group : file.root().find(name).stream().toList()) {
           group

@@ -92,6 +92,37 @@ public final class SimulationFolder {
     return whole;
   }
 
+  /**
+   * What the folder has of some loaded snapshots, for the selection's fields alone. Users often
+   * keep a catalogue and delete its particles.
+   *
+   * @param held by snapshot, the relations that need not be read again
+   */
+  static List<SnapshotFiles> findParts(
+      Path folder,
+      SnapshotSelection selection,
+      Map<Integer, List<String>> held,
+      Consumer<Path> permit) {
+    SimulationFolder simulation = listed(folder, selection, permit);
+    NavigableMap<Integer, Found> particles = simulation.particleSeries();
+    NavigableMap<Integer, Found> catalogues = simulation.catalogueSeries();
+    return held.keySet().stream()
+        .sorted()
+        .filter(number -> particles.containsKey(number) || catalogues.containsKey(number))
+        .map(number ->
+            new SnapshotFiles(
+                number,
+                Optional.ofNullable(particles.get(number))
+                    .map(found -> simulation.complete(found, number)),
+                Optional.ofNullable(catalogues.get(number))
+                    .map(found -> simulation.complete(found, number)),
+                selection.types(),
+                selection.fields(),
+                Optional.ofNullable(held.get(number)),
+                held.size()))
+        .toList();
+  }
+
   /** A file of a snapshot in the selected range, even of a skipped one, that is not a link. */
   public static Optional<Path> anyPlainFile(
       Path folder, SnapshotSelection selection, Consumer<Path> permit) {
@@ -195,6 +226,17 @@ public final class SimulationFolder {
     NavigableMap<Integer, Found> particles = particleSeries();
     SortedSet<Integer> numbers = new TreeSet<>(particles.keySet());
     numbers.addAll(catalogueSeries().keySet());
+    if (numbers.isEmpty() && selection.cataloguesOnly()) {
+      throw error(
+          "it holds no group catalogues of GADGET-4, AREPO or SWIFT",
+          "Give the folder with files like groups_099/fof_subhalo_tab_099.0.hdf5 or"
+              + " fof_0099.hdf5.");
+    } else if (numbers.isEmpty()) {
+      throw error(
+          "it holds no snapshots of GADGET-4, AREPO or SWIFT",
+          "Give the folder with files like snapdir_099/snap_099.0.hdf5 or snap_0099.hdf5."
+              + " Only HDF5 output can be read.");
+    }
     for (SnapshotList.Range range : selection.snapshots().ranges()) {
       if (numbers.stream().noneMatch(range::contains)) {
         throw error(
@@ -210,27 +252,28 @@ public final class SimulationFolder {
     NavigableMap<Integer, Found> catalogues = catalogueSeries();
     return new SnapshotFiles(
         number,
-        complete(particles, number, "particles"),
-        catalogues.isEmpty()
+        particles.isEmpty()
+            ? Optional.empty()
+            : Optional.of(complete(particles, number, "particles")),
+        catalogues.isEmpty() && !particles.isEmpty()
             ? Optional.empty()
             : Optional.of(complete(catalogues, number, "group catalogue")),
         selection.types(),
         selection.fields(),
+        Optional.empty(),
         inLoad);
   }
 
   private NavigableMap<Integer, Found> particleSeries() {
+    if (selection.cataloguesOnly()) {
+      return new TreeMap<>();
+    }
     List<String> bases =
         series.keySet().stream().filter(CATALOGUE.asMatchPredicate().negate()).toList();
     if (bases.size() > 1) {
       bases = bases.stream().filter(this::holdsParticles).toList();
     }
-    return only(bases, "snapshots")
-        .orElseThrow(() ->
-            error(
-                "it holds no snapshots of GADGET-4, AREPO or SWIFT",
-                "Give the folder with files like snapdir_099/snap_099.0.hdf5 or snap_0099.hdf5."
-                    + " Only HDF5 output can be read."));
+    return only(bases, "snapshots").orElseGet(TreeMap::new);
   }
 
   private boolean holdsParticles(String base) {
@@ -255,14 +298,21 @@ public final class SimulationFolder {
     return bases.stream().findFirst().map(series::get);
   }
 
-  /** Fails unless every chunk that the header promises is there. */
   private ChunkedFile complete(NavigableMap<Integer, Found> files, int number, String what) {
     Found found = files.get(number);
     if (found == null) {
       throw error(
           "snapshot " + number + " is missing its " + what,
-          "Copy the missing files, or leave the snapshot out with --snapshots.");
+          "Copy the missing files, or leave the snapshot out with --snapshots."
+              + (what.equals("particles") && selection.skipped().isEmpty()
+                  ? " To load no particles at all, say --catalogues-only."
+                  : ""));
     }
+    return complete(found, number);
+  }
+
+  /** Fails unless every chunk that the header promises is there. */
+  private ChunkedFile complete(Found found, int number) {
     ChunkHeader header = header(found);
     boolean numbered = found.chunks.lastKey() != UNNUMBERED;
     long promised = header.chunks();

@@ -3,11 +3,13 @@ package org.accrete.formats.simulation;
 import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Gathers what a load says of its simulation, from the new snapshots' files and from those of the
  * snapshots that the data set has already. The leader has the last word, when the load commits.
  *
+ * @param selection with the recorded fields, and those that are asked for
+ * @param asked the patterns that the user gave
  * @param recorded the data set's record, if it has one and that is known
  * @param scaleFactors those of its snapshots, if it has no record
  * @param isSameRun whether the user says that the new snapshots are of the recorded run
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public record SimulationSurvey(
     Path folder,
     SnapshotSelection selection,
+    List<String> asked,
     Optional<SimulationRecord> recorded,
     Map<Integer, Double> scaleFactors,
     boolean isSameRun) {
@@ -55,7 +60,14 @@ public record SimulationSurvey(
             snapshots,
             Set.copyOf(requireNonNullElse(skipped, List.of())),
             requireNonNullElse(types, List.of()),
-            patterns.isEmpty() && recorded != null ? recorded.fields() : patterns),
+            FieldPattern.canonical(
+                Stream.concat(
+                        patterns.stream(),
+                        Stream.ofNullable(recorded).flatMap(run -> run.fields().stream()))
+                    .distinct()
+                    .toList()),
+            recorded != null && recorded.cataloguesOnly()),
+        patterns,
         Optional.ofNullable(recorded),
         requireNonNullElse(scaleFactors, Map.of()),
         false);
@@ -64,7 +76,19 @@ public record SimulationSurvey(
   /** The same, with the user's word that the snapshots are of the recorded run, if it is given. */
   public SimulationSurvey statingSameRun(@Nullable Boolean stated) {
     return new SimulationSurvey(
-        folder, selection, recorded, scaleFactors, Boolean.TRUE.equals(stated));
+        folder, selection, asked, recorded, scaleFactors, Boolean.TRUE.equals(stated));
+  }
+
+  /** The same, without the folder's particles if the user says so. */
+  public SimulationSurvey readingOnlyCatalogues(@Nullable Boolean stated) {
+    var narrowed =
+        new SnapshotSelection(
+            selection.snapshots(),
+            selection.skipped(),
+            selection.types(),
+            selection.fields(),
+            selection.cataloguesOnly() || Boolean.TRUE.equals(stated));
+    return new SimulationSurvey(folder, narrowed, asked, recorded, scaleFactors, isSameRun);
   }
 
   /** What a load brings if it only gives a data set its record. */
@@ -74,35 +98,132 @@ public record SimulationSurvey(
   public record Rows(List<RowSource> sources, SimulationLoad simulation) {}
 
   /**
+   * What a load says of its rows.
+   *
+   * @param leftOut the relations of its files that it does not store
+   */
+  public record Outcome(SimulationLoad load, Set<RelationSchema> leftOut) {}
+
+  /**
    * Opens the files for reading on this machine. Empty if there is nothing to load.
    *
    * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    */
   public Optional<Rows> open(Optional<Map<String, Long>> stored) {
-    List<SnapshotFiles> added = SimulationFolder.find(folder, selection, _ -> {});
-    List<Path> files = added.stream().flatMap(each -> each.paths().stream()).toList();
+    List<SnapshotFiles> read =
+        withLoaded(SimulationFolder.find(folder, selection, _ -> {}), stored, _ -> {});
+    List<Path> files = read.stream().flatMap(each -> each.paths().stream()).toList();
     InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
     List<SimulationRecord> described =
-        added.parallelStream().map(each -> each.describe(versions)).toList();
-    return load(added, described, FileOpener.ANY_FILE, _ -> {})
-        .map(load ->
-            new Rows(
-                added.isEmpty()
-                    ? List.of(NO_SNAPSHOTS)
-                    : SnapshotFiles.open(
-                        added, versions, sources -> leftOut(added, sources, load, stored)),
-                load));
+        read.parallelStream().map(each -> each.describe(versions)).toList();
+    List<List<SplitRows>> relations =
+        read.stream().map(each -> versions.call(each::relations)).toList();
+    return outcome(read, described, relations, stored, FileOpener.ANY_FILE, _ -> {})
+        .map(outcome -> {
+          List<RowSource> sources = SnapshotFiles.join(relations, versions, outcome.leftOut());
+          return new Rows(sources.isEmpty() ? List.of(NO_SNAPSHOTS) : sources, outcome.load());
+        });
+  }
+
+  /** All that a load reads: the new snapshots, and then the loaded ones that may gain fields. */
+  public List<SnapshotFiles> withLoaded(
+      List<SnapshotFiles> added, Optional<Map<String, Long>> stored, Consumer<Path> permit) {
+    return Stream.concat(added.stream(), choice(stored).toFill(folder, selection, permit).stream())
+        .toList();
   }
 
   /**
-   * Empty if no snapshot is new, unless the load states the types of a data set with no record.
+   * Empty if no snapshot or field is new, unless the load states the types of a data set with no
+   * record.
    *
-   * @param added the description of each of the new snapshots
+   * @param read what {@link #withLoaded} gave
+   * @param described the description of each of those
+   * @param sources the relations of each
+   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    * @param permit is shown each skipped snapshot's files, and throws an {@link InputError} to keep
    *     them unread
    * @throws InputError if the snapshots are not all of one run
    */
-  public Optional<SimulationLoad> load(
+  public Optional<Outcome> outcome(
+      List<SnapshotFiles> read,
+      List<SimulationRecord> described,
+      List<? extends List<? extends RowSource>> sources,
+      Optional<Map<String, Long>> stored,
+      FileOpener opener,
+      Consumer<Path> permit) {
+    int added = (int) read.stream().filter(each -> each.held().isEmpty()).count();
+    Optional<SimulationLoad> ofSnapshots =
+        load(read.subList(0, added), described.subList(0, added), opener, permit);
+    if (ofSnapshots.isEmpty()) {
+      return Optional.empty();
+    }
+    List<SimulationRecord> parts = described.subList(added, read.size());
+    recorded.ifPresent(run -> parts.forEach(run::requireOwn));
+    List<SnapshotHeader> filled =
+        parts.stream().flatMap(each -> each.snapshots().stream()).toList();
+    Map<Integer, Set<String>> given = new HashMap<>();
+    for (int index = 0; index < read.size(); index++) {
+      given.put(
+          read.get(index).number(),
+          sources.get(index).stream()
+              .map(each -> each.schema().relation())
+              .collect(Collectors.toSet()));
+    }
+    SimulationLoad load = withFields(ofSnapshots.get(), filled, given);
+    SimulationRecord after = recorded.map(load::extend).orElse(load.added());
+    if (!filled.isEmpty() && !isSameRun) {
+      RunSource source =
+          new InputVersions(List.of(), opener)
+              .call(() -> SameRunCheck.sourceOf(folder, read.getLast()));
+      SameRunCheck.runOnLoaded(recorded.orElseThrow(), filled, source);
+    }
+    Set<RelationSchema> leftOut =
+        PartialRelations.of(
+            read.subList(0, added), sources.subList(0, added), stored, after.subhaloes());
+    List<RelationSchema> schemas =
+        sources.stream().flatMap(List::stream).map(RowSource::schema).toList();
+    recorded.ifPresent(run ->
+        schemas.stream()
+            .filter(each -> load.leavesOut(each.relation(), run))
+            .forEach(leftOut::add));
+    FieldChoice choice = choice(stored);
+    choice.requireMatches(
+        after,
+        selection.snapshots(),
+        schemas.stream().map(RelationSchema::relation).collect(Collectors.toSet()));
+    boolean statesTypes = !scaleFactors.isEmpty() && !selection.types().isEmpty();
+    return Optional.of(new Outcome(load, leftOut))
+        .filter(_ ->
+            !leftOut.containsAll(schemas)
+                || statesTypes
+                || (recorded.isPresent() && choice.isNew()));
+  }
+
+  private FieldChoice choice(Optional<Map<String, Long>> stored) {
+    return new FieldChoice(asked, recorded, stored.orElse(Map.of()).keySet());
+  }
+
+  /** The load, saying which fields each snapshot gave. */
+  private SimulationLoad withFields(
+      SimulationLoad load, List<SnapshotHeader> filled, Map<Integer, Set<String>> given) {
+    List<SnapshotHeader> added = load.added().snapshots();
+    SimulationRecord run =
+        load.added()
+            .dropping(recorded.map(SimulationRecord::droppedFields).orElse(List.of()))
+            .with(Stream.concat(added.stream(), filled.stream()).toList())
+            .lacking(
+                given.values().stream()
+                    .flatMap(Set::stream)
+                    .filter(FieldPattern::isField)
+                    .distinct()
+                    .toList(),
+                field ->
+                    snapshot -> !given.getOrDefault(snapshot.number(), Set.of()).contains(field));
+    return new SimulationLoad(run.with(added), load.skipped(), filled, asked);
+  }
+
+  /** What the load says of whole snapshots. Empty if nothing is known of the run. */
+  private Optional<SimulationLoad> load(
       List<SnapshotFiles> snapshots,
       List<SimulationRecord> added,
       FileOpener opener,
@@ -110,10 +231,13 @@ public record SimulationSurvey(
     List<SimulationRecord> skipped =
         SimulationFolder.findSkipped(folder, selection, permit).parallelStream()
             .flatMap(files -> describeIfReadable(files, opener, permit).stream())
+            .filter(each ->
+                recorded.isEmpty() || each.cataloguesOnly() == recorded.get().cataloguesOnly())
             .toList();
     List<SimulationRecord> all = Stream.concat(skipped.stream(), added.stream()).toList();
     if (all.isEmpty()) {
-      return Optional.empty();
+      return recorded.map(run ->
+          new SimulationLoad(run.without(run.numbers()).choosing(selection.fields()), List.of()));
     }
     List<SnapshotHeader> stored =
         scaleFactors.entrySet().stream()
@@ -127,20 +251,17 @@ public record SimulationSurvey(
                 .filter(each -> selection.skipped().contains(each.number()))
                 .toList());
     recorded.ifPresent(load::extend);
-    boolean statesTypes = !scaleFactors.isEmpty() && !selection.types().isEmpty();
     InputVersions versions = new InputVersions(List.of(), opener);
     Optional<Tracers> tracers =
         ContinuityCheck.run(
             recorded.flatMap(known -> known.tracers().stream().findFirst()),
-            snapshots,
+            run.cataloguesOnly() ? List.of() : snapshots,
             !skipped.isEmpty(),
             versions);
     Optional<RunSource> source = versions.call(() -> sourceOf(snapshots, !skipped.isEmpty()));
-    return added.isEmpty() && !statesTypes
-        ? Optional.empty()
-        : Optional.of(
-            new SimulationLoad(
-                load.added().tracing(tracers.stream()).from(source.stream()), load.skipped()));
+    return Optional.of(
+        new SimulationLoad(
+            load.added().tracing(tracers.stream()).from(source.stream()), load.skipped()));
   }
 
   private Optional<RunSource> sourceOf(List<SnapshotFiles> added, boolean hasLoadedSnapshot) {
@@ -152,27 +273,6 @@ public record SimulationSurvey(
       recorded.ifPresent(run -> SameRunCheck.run(run, added.getFirst(), source));
     }
     return Optional.of(source);
-  }
-
-  /**
-   * The relations that a load must leave out, since the data set would have them for only some
-   * snapshots.
-   *
-   * @param sources those of each snapshot
-   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
-   */
-  public Set<RelationSchema> leftOut(
-      List<SnapshotFiles> snapshots,
-      List<? extends List<? extends RowSource>> sources,
-      SimulationLoad load,
-      Optional<Map<String, Long>> stored) {
-    Set<RelationSchema> partial = PartialRelations.of(snapshots, sources, stored);
-    FieldCoverage fields = new FieldCoverage(load.added(), sources);
-
-    recorded.ifPresent(run ->
-        partial.removeIf(relation -> fields.beginsNow(relation, run, stored.orElse(Map.of()))));
-    fields.check(stored, partial);
-    return partial;
   }
 
   /** A snapshot may be damaged or stripped after it was loaded, which does the data set no harm. */

@@ -64,11 +64,11 @@ final class SnapshotDescription {
 
   static SimulationRecord of(
       int number,
-      ChunkSet snapshot,
+      ChunkHeader header,
+      Optional<ChunkSet> snapshot,
       Optional<ChunkSet> catalogue,
       List<Integer> types,
       List<String> fields) {
-    ChunkHeader header = snapshot.header();
     if (!Double.isFinite(header.scaleFactor())) {
       throw header.error(
           "its scale factor is " + header.scaleFactor(), "Leave it out with --snapshots.");
@@ -79,26 +79,34 @@ final class SnapshotDescription {
                 ? chunks.table("Groups", ChunkHeader.Count.GROUPS)
                 : SubfindSnapshot.haloesOf(chunks));
     List<Long> particles =
-        IntStream.range(0, header.particleTypes())
-            .mapToObj(type -> snapshot.particles(type).rows())
+        snapshot.stream()
+            .flatMap(chunks ->
+                IntStream.range(0, header.particleTypes())
+                    .mapToObj(type -> chunks.particles(type).rows()))
             .toList();
     boolean isArepo =
         header.isArepo() || catalogue.filter(chunks -> chunks.header().isArepo()).isPresent();
-    return new SimulationRecord(
-        header.isSwift() ? "SWIFT" : isArepo ? "AREPO" : "GADGET-4",
-        Double.isFinite(header.boxSize()) ? header.boxSize() : 0,
-        types.stream().distinct().sorted().toList(),
-        haloes.filter(table -> table.count() == ChunkHeader.Count.SUBHALOES).isPresent(),
-        parameters(header),
-        List.of(
-            new SnapshotHeader(
-                number,
-                header.scaleFactor(),
-                particles,
-                haloes.map(JoinedTable::rows).orElse(-1L),
-                particleDigest(snapshot),
-                haloes.map(SnapshotDescription::haloDigest).orElse(""))),
-        fields);
+    SimulationRecord run =
+        new SimulationRecord(
+            header.isSwift() ? "SWIFT" : isArepo ? "AREPO" : "GADGET-4",
+            Double.isFinite(header.boxSize()) ? header.boxSize() : 0,
+            types.stream().distinct().sorted().toList(),
+            haloes.filter(table -> table.count() == ChunkHeader.Count.SUBHALOES).isPresent(),
+            parameters(header),
+            List.of(
+                new SnapshotHeader(
+                    number,
+                    header.scaleFactor(),
+                    particles,
+                    haloes.map(JoinedTable::rows).orElse(-1L),
+                    snapshot.map(SnapshotDescription::particleDigest).orElse(""),
+                    haloes.map(SnapshotDescription::haloDigest).orElse(""),
+                    catalogue
+                        .filter(
+                            chunks -> chunks.header().inAllChunks(ChunkHeader.Count.GROUPS, 0) == 0)
+                        .isPresent())),
+            fields);
+    return snapshot.isPresent() ? run : run.withoutParticles();
   }
 
   private static Map<String, String> parameters(ChunkHeader header) {

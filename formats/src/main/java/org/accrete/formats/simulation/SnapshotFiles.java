@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,33 +25,28 @@ import org.accrete.formats.common.SplitRows;
  * One snapshot and its catalogue. This says all that is needed to read them, and is small enough to
  * send to the node that will.
  *
+ * @param particles absent if only the catalogue is read
  * @param types the particle types to load; empty for all
  * @param fields the patterns of {@link FieldPattern}
+ * @param held present if the snapshot is loaded, so that only fields are read, and none of these
  * @param snapshotsInLoad how many are loaded together, which sets the size of the splits
  */
 public record SnapshotFiles(
     int number,
-    ChunkedFile particles,
+    Optional<ChunkedFile> particles,
     Optional<ChunkedFile> catalogue,
     List<Integer> types,
     List<String> fields,
+    Optional<List<String>> held,
     int snapshotsInLoad) {
-  /**
-   * Joins the snapshots' relations of each name. No particles are read now.
-   *
-   * @param leftOut says which to leave out, given those of each snapshot
-   */
-  static List<RowSource> open(
-      List<SnapshotFiles> snapshots,
-      InputVersions versions,
-      Function<List<List<SplitRows>>, Set<RelationSchema>> leftOut) {
-    List<List<SplitRows>> relations =
-        snapshots.stream().map(snapshot -> versions.call(snapshot::relations)).toList();
+  /** Joins some snapshots' relations of each name. No particles are read now. */
+  static List<RowSource> join(
+      List<List<SplitRows>> relations, InputVersions versions, Set<RelationSchema> leftOut) {
     Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
     for (SplitRows relation : relations.stream().flatMap(List::stream).toList()) {
       splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
     }
-    splits.keySet().removeAll(leftOut.apply(relations));
+    splits.keySet().removeAll(leftOut);
     return splits.entrySet().stream()
         .map(relation -> versions.guard(new SplitRows(relation.getKey(), relation.getValue())))
         .toList();
@@ -66,27 +60,40 @@ public record SnapshotFiles(
   /** What a data set of this snapshot alone would record. */
   public SimulationRecord describe(InputVersions versions) {
     return versions.call(() -> {
-      ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
-      return SnapshotDescription.of(number, snapshot, groupsOf(snapshot), types, fields);
+      ChunkSet first = firstFiles();
+      return SnapshotDescription.of(
+          number, first.header(), particles.map(_ -> first), groupsOf(first), types, fields);
     });
   }
 
   /** Every file that reading the snapshot opens. */
   public List<Path> paths() {
-    return Stream.concat(Stream.of(particles), catalogue.stream())
+    return Stream.concat(particles.stream(), catalogue.stream())
         .flatMap(file -> file.paths().stream())
         .toList();
   }
 
+  /** The same particles alone, if there are any. */
+  Optional<SnapshotFiles> withoutCatalogue() {
+    return particles.map(_ ->
+        new SnapshotFiles(
+            number, particles, Optional.empty(), types, fields, held, snapshotsInLoad));
+  }
+
   GroupedParticles groupedParticles() {
-    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+    ChunkSet snapshot = new ChunkSet(particles.orElseThrow(), snapshotsInLoad);
     return new GroupedParticles(snapshot, groupsOf(snapshot));
+  }
+
+  /** The files whose header speaks for the snapshot. */
+  private ChunkSet firstFiles() {
+    return new ChunkSet(particles.or(() -> catalogue).orElseThrow(), snapshotsInLoad);
   }
 
   private Optional<ChunkSet> groupsOf(ChunkSet snapshot) {
     Optional<ChunkSet> groups = catalogue.map(file -> new ChunkSet(file, snapshotsInLoad));
     ChunkHeader header = snapshot.header();
-    if (groups.isEmpty() && !header.isSwift()) {
+    if (groups.isEmpty() && !header.isSwift() && held.isEmpty()) {
       throw noCatalogue(header);
     }
     ChunkHeader other = groups.orElse(snapshot).header();
@@ -99,19 +106,54 @@ public record SnapshotFiles(
     return groups;
   }
 
-  private List<SplitRows> relations() {
-    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
-    Optional<ChunkSet> groups = groupsOf(snapshot);
-    List<JoinedTable> chosen = chosenTypes(snapshot);
+  List<SplitRows> relations() {
+    ChunkSet first = firstFiles();
+    Optional<ChunkSet> groups = groupsOf(first);
+    List<JoinedTable> chosen = particles.isPresent() ? chosenTypes(first) : List.of();
     List<SplitRows> relations = new ArrayList<>();
-    List<FileSplit> scale = new ArrayList<>();
-    scale.add(blocks -> readScale(snapshot, groups, blocks));
+    if (held.isEmpty()) {
+      List<FileSplit> scale = new ArrayList<>();
+      scale.add(blocks -> readScale(first.header(), chosen, groups, blocks));
+      relations.addAll(
+          particles.isPresent()
+              ? withParticles(first, chosen, groups, scale)
+              : catalogueAlone(groups.orElseThrow()));
+      relations.add(new SplitRows(SimulationRelations.SCALE, scale));
+      relations.add(HeaderRows.source(number, first.header()));
+    }
+    new FieldRows(number, fields)
+        .sources(chosen, groups, first.header().isSwift()).stream()
+            .filter(field -> !held.orElse(List.of()).contains(field.schema().relation()))
+            .forEach(relations::add);
+    return relations;
+  }
+
+  private List<SplitRows> catalogueAlone(ChunkSet groups) {
+    if (!types.isEmpty()) {
+      throw groups
+          .header()
+          .error(
+              "it is loaded without particles, so there are no types to choose from",
+              "Leave out --types.");
+    }
+    return groups.header().isSwift()
+        ? new SwiftSnapshot(number, List.of(), List.of(), Optional.of(groups)).sources()
+        : new SubfindSnapshot(number, List.of(), List.of(), groups).sources();
+  }
+
+  /** Adds to {@code checks} those that give no rows. */
+  private List<SplitRows> withParticles(
+      ChunkSet snapshot,
+      List<JoinedTable> chosen,
+      Optional<ChunkSet> groups,
+      List<FileSplit> checks) {
+    List<SplitRows> relations = new ArrayList<>();
     if (snapshot.header().isSwift()) {
       List<JoinedTable> present = presentTypes(snapshot);
       relations.addAll(new SwiftSnapshot(number, chosen, present, groups).sources());
       requireChosenTypes(
           snapshot, type -> type != SwiftSnapshot.NEUTRINOS && snapshot.header().omits(type));
-      groups.ifPresent(chunks -> scale.add(new GroupSizeCheck(chunks, present)));
+      groups.ifPresent(chunks -> checks.add(new GroupSizeCheck(chunks, present)));
     } else {
       SubfindSnapshot subfind =
           new SubfindSnapshot(number, chosen, presentTypes(snapshot), groups.orElseThrow());
@@ -121,10 +163,6 @@ public record SnapshotFiles(
     if (StarParticles.areKnown(chosen, groups)) {
       relations.add(StarParticles.source(number, chosen));
     }
-    relations.add(new SplitRows(SimulationRelations.SCALE, scale));
-    relations.add(HeaderRows.source(number, snapshot.header()));
-    relations.addAll(
-        new FieldRows(number, fields).sources(chosen, groups, snapshot.header().isSwift()));
     return relations;
   }
 
@@ -161,12 +199,16 @@ public record SnapshotFiles(
   }
 
   /** Every snapshot has this one row, so here all chunks are checked, even those with no haloes. */
-  private void readScale(ChunkSet snapshot, Optional<ChunkSet> groups, Consumer<RowBlock> blocks) {
-    chosenTypes(snapshot).forEach(JoinedTable::headers);
+  private void readScale(
+      ChunkHeader header,
+      List<JoinedTable> chosen,
+      Optional<ChunkSet> groups,
+      Consumer<RowBlock> blocks) {
+    chosen.forEach(JoinedTable::headers);
     groups.ifPresent(chunks -> chunks.table("Group", ChunkHeader.Count.GROUPS).headers());
     BlockBuilder rows = new BlockBuilder(SimulationRelations.SCALE.types(), blocks);
     rows.set(0, number);
-    rows.set(1, Double.doubleToLongBits(snapshot.header().scaleFactor()));
+    rows.set(1, Double.doubleToLongBits(header.scaleFactor()));
     rows.endRow();
     rows.flush();
   }

@@ -25,6 +25,7 @@ final class SubfindSnapshot {
   private static final int GROUPS_SEARCHED_FOR_A_TYPE = 1 << 16;
 
   private static final int GAS = 0;
+  private static final int DARK_MATTER = 1;
 
   private final int snapshot;
   private final List<JoinedTable> particles;
@@ -32,7 +33,10 @@ final class SubfindSnapshot {
   private final JoinedTable groups;
   private final JoinedTable haloes;
 
-  /** {@code particles} are the types to load, and {@code present} all. Neither may be empty. */
+  /**
+   * {@code particles} are the types to load, and {@code present} all. Both are empty for a
+   * catalogue alone.
+   */
   SubfindSnapshot(
       int snapshot, List<JoinedTable> particles, List<JoinedTable> present, ChunkSet catalogue) {
     this.present = present;
@@ -56,8 +60,10 @@ final class SubfindSnapshot {
     String kind = haloes.group();
     HaloMeasurements measurements = new HaloMeasurements(snapshot, haloes, _ -> row -> row);
     List<SplitRows> sources = new ArrayList<>();
-    sources.add(members(SimulationRelations.MEMBER));
-    if (!haloes.equals(groups)) {
+    if (!particles.isEmpty()) {
+      sources.add(members(SimulationRelations.MEMBER));
+    }
+    if (!particles.isEmpty() && !haloes.equals(groups)) {
       sources.add(members(SimulationRelations.RANKED));
     }
     sources.add(
@@ -87,9 +93,12 @@ final class SubfindSnapshot {
   /** A run with fewer types has no place for their masses. */
   private boolean formsStars() {
     return haloes.components(haloes.group() + "MassType") > StarParticles.TYPE
-        && present.stream()
-            .filter(each -> each.index() == GAS)
-            .anyMatch(gas -> gas.inFirstChunk("StarFormationRate", found -> found).isPresent());
+        && (present.isEmpty()
+            ? haloes.has(haloes.group() + "SFR")
+            : present.stream()
+                .filter(each -> each.index() == GAS)
+                .anyMatch(
+                    gas -> gas.inFirstChunk("StarFormationRate", found -> found).isPresent()));
   }
 
   private boolean holds(int type) {
@@ -150,8 +159,13 @@ final class SubfindSnapshot {
   }
 
   private void readCatalogue(long from, long to, OpenColumns columns, BlockBuilder rows) {
-    GroupOrderCheck.run(groups, haloes, present, from, to);
-    HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);
+    if (!particles.isEmpty()) {
+      GroupOrderCheck.run(groups, haloes, present, from, to);
+    }
+    HaloCursor halo =
+        particles.isEmpty()
+            ? new HaloCursor(groups, haloes, DARK_MATTER, Long.MAX_VALUE, columns)
+            : new HaloCursor(groups, haloes, particles.getFirst(), columns);
     JoinedColumn lengths = columns.integers(haloes, haloes.group() + "Len");
     JoinedColumn masses = columns.floats(haloes, haloes.group() + "Mass");
     boolean hasMasses = masses.get(0) != 0;

@@ -11,7 +11,8 @@ import org.accrete.formats.hdf5.Hdf5File;
 
 /**
  * A snapshot of SWIFT. Each particle carries the number of its friends-of-friends group. There are
- * no subhaloes and no binding order, and the catalogue is optional.
+ * no subhaloes and no binding order, and the catalogue is optional. With no particles, only the
+ * catalogue is read.
  */
 record SwiftSnapshot(
     int snapshot,
@@ -27,6 +28,23 @@ record SwiftSnapshot(
   private static final long USUAL_NO_GROUP = Integer.MAX_VALUE;
 
   List<SplitRows> sources() {
+    List<SplitRows> sources = new ArrayList<>();
+    sources.add(new SplitRows(SimulationRelations.VELOCITY, List.of()));
+    if (!present.isEmpty()) {
+      sources.addFirst(members());
+      // An empty relation says that the run has no stars. Where it may, their masses are unknown.
+      if (present.stream().map(JoinedTable::index).noneMatch(GAS_AND_STARS::contains)) {
+        sources.add(new SplitRows(SimulationRelations.STELLAR, List.of()));
+      }
+    }
+    catalogue
+        .map(chunks -> chunks.table("Groups", ChunkHeader.Count.GROUPS))
+        .map(this::catalogueSources)
+        .ifPresent(sources::addAll);
+    return sources;
+  }
+
+  private SplitRows members() {
     requireOwnGroups(present.getFirst().chunks().header());
     List<FileSplit> members = new ArrayList<>();
     for (JoinedTable type : particles) {
@@ -36,18 +54,7 @@ record SwiftSnapshot(
               0,
               (from, to, columns, rows) -> readMembers(type, from, to, columns, rows)));
     }
-    List<SplitRows> sources = new ArrayList<>();
-    sources.add(new SplitRows(SimulationRelations.MEMBER, members));
-    sources.add(new SplitRows(SimulationRelations.VELOCITY, List.of()));
-    // An empty relation says that the run has no stars. Where it may, their masses are unknown.
-    if (present.stream().map(JoinedTable::index).noneMatch(GAS_AND_STARS::contains)) {
-      sources.add(new SplitRows(SimulationRelations.STELLAR, List.of()));
-    }
-    catalogue
-        .map(chunks -> chunks.table("Groups", ChunkHeader.Count.GROUPS))
-        .map(this::catalogueSources)
-        .ifPresent(sources::addAll);
-    return sources;
+    return new SplitRows(SimulationRelations.MEMBER, members);
   }
 
   private List<SplitRows> catalogueSources(JoinedTable groups) {

@@ -1,13 +1,17 @@
 package org.accrete.formats.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The header, and the fields that a load asks for. */
 class FieldsTest {
@@ -36,7 +41,11 @@ class FieldsTest {
 
   private @Nullable SimulationRecord recorded;
 
-  private void load(String... fields) {
+  private SnapshotList chosen = SnapshotList.ALL;
+  private @Nullable Boolean cataloguesOnly;
+
+  /** Returns whether there was anything to load. No row may come twice. */
+  private boolean load(String... fields) {
     List<Integer> loaded =
         recorded == null
             ? List.of()
@@ -44,14 +53,51 @@ class FieldsTest {
     Map<String, Long> sizes = new TreeMap<>();
     stored.forEach((name, rows) -> sizes.put(name, (long) rows.size()));
     SimulationSurvey.Rows rows =
-        SimulationSurvey.of(folder, SnapshotList.ALL, null, List.of(fields), loaded, recorded, null)
+        SimulationSurvey.of(folder, chosen, null, List.of(fields), loaded, recorded, null)
+            .readingOnlyCatalogues(cataloguesOnly)
             .open(Optional.of(sizes).filter(_ -> !loaded.isEmpty()))
-            .orElseThrow();
-    recorded = rows.simulation().addedTo(Optional.ofNullable(recorded), stored.keySet());
+            .orElse(null);
+    if (rows == null) {
+      return false;
+    }
+    Map<String, List<String>> brought = new TreeMap<>();
     for (RowSource source : rows.sources()) {
-      Set<String> relation =
-          stored.computeIfAbsent(source.schema().relation(), _ -> new TreeSet<>());
+      List<String> relation =
+          brought.computeIfAbsent(source.schema().relation(), _ -> new ArrayList<>());
       source.readAll(block -> relation.addAll(TestInputs.print(block)));
+    }
+    Optional<SimulationRecord> before = Optional.ofNullable(recorded);
+    SimulationRecord merged = rows.simulation().addedTo(before, stored.keySet());
+    brought.forEach((name, added) -> {
+      Set<String> relation = stored.computeIfAbsent(name, _ -> new TreeSet<>());
+      added.forEach(row -> assertTrue(relation.add(row), name));
+    });
+    recorded =
+        rows.simulation()
+            .covering(merged, before, sizes.keySet(), brought.keySet())
+            .holding(stored::containsKey);
+    return true;
+  }
+
+  /** Returns the data set, and begins another. */
+  private Map<String, Set<String>> startAgain() {
+    Map<String, Set<String>> former = new TreeMap<>(stored);
+    stored.clear();
+    recorded = null;
+    return former;
+  }
+
+  private Map<String, String> lacking() {
+    return Objects.requireNonNull(recorded).lacking();
+  }
+
+  private void delete(String prefix) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        if (String.valueOf(file.getFileName()).matches(prefix + ".*")) {
+          Files.delete(file);
+        }
+      }
     }
   }
 
@@ -109,21 +155,106 @@ class FieldsTest {
     });
   }
 
+  @ParameterizedTest
+  @EnumSource(Code.class)
+  void fieldsThatAreAddedLaterEqualThoseOfOneLoad(Code code) throws IOException {
+    ToySimulation run =
+        new ToySimulation(folder, code, 3, 5).add(0, 0, 9).add(1, 9, 9).add(2, 9, 9);
+    String[] fields = {"Group/*", "PartType4/Masses"};
+    load();
+    chosen = SnapshotList.parse("2");
+    load("PartType4/Masses");
+    assertEquals(Map.of("PartType4_Masses", "0-1"), lacking());
+    load("Group/*");
+    assertEquals("1", lacking().get("Group"));
+    chosen = SnapshotList.ALL;
+    run.add(3, 9, 9);
+    load(fields);
+    assertFalse(load(fields));
+    run.add(4, 9, 9);
+    load();
+    assertEquals(Map.of(), lacking());
+    Map<String, Set<String>> stepwise = startAgain();
+    load(fields);
+    assertEquals(stored, stepwise);
+  }
+
   @Test
-  void aFieldIsLoadedForEverySnapshotOrRefused() throws IOException {
-    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9).add(1, 9, 9);
+  void aFieldMayBeInOnlySomeSnapshots() throws IOException {
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9);
+    run.add(1, 9, 9).strip("GroupMassType", 1);
     assertRefused("matches Group/Mas", "Group/Mas");
     assertRefused("names no field", "Halo/*");
-    load("Group/GroupMass");
-    run.add(2, 9, 9).strip("GroupMass", 1);
-    assertRefused("with --fields Group/GroupMass", "Group/GroupLen");
-    assertRefused("lack GroupMass");
-    stored.remove("GroupMass");
+    load("Group/GroupMassType");
+    assertRefused("matches Group/Mas", "Group/Mas");
+    run.add(2, 9, 9).add(3, 9, 9).strip("GroupMassType", 1);
     load();
-    assertEquals(3, column("scale", 0, 1).size());
-    stored.clear();
-    recorded = null;
-    assertRefused("lack GroupMass", "Group/*");
+    assertEquals(Map.of("GroupMassType", "1,3"), lacking());
+    assertEquals(18, column("GroupMassType", 0, 1).size());
+    assertFalse(load("Group/GroupMassType"));
+    run.strip("GroupMassType", 0);
+    load("Group/GroupMassType");
+    assertEquals(Map.of("GroupMassType", "1"), lacking());
+    assertEquals(27, column("GroupMassType", 0, 1).size());
+  }
+
+  @Test
+  void aFieldThatOnlySomeChunksHaveIsRefused() throws IOException {
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 2, 3).add(0, 900, 2);
+    run.strip("GroupMassType", 1);
+    assertRefused("no dataset", "Group/*");
+  }
+
+  @Test
+  void aDroppedFieldStaysOutUntilItIsAskedFor() throws IOException {
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9).add(1, 9, 9);
+    load("Group/*");
+    stored.remove("GroupMass");
+    recorded = Objects.requireNonNull(recorded).dropping(List.of("GroupMass"));
+    run.add(2, 9, 9);
+    load();
+    assertFalse(stored.containsKey("GroupMass"));
+    load("Group/*");
+    assertEquals(27, column("GroupMass", 0, 1).size());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Code.class)
+  void aHalosFieldNeedsOnlyItsCatalogueWhichMustBeTheLoadedOne(Code code) throws IOException {
+    new ToySimulation(folder, code, 2, 6).add(0, 9, 9).add(1, 9, 9);
+    load();
+    new ToySimulation(folder, code, 2, 7).add(0, 9, 9);
+    delete("snap");
+    assertRefused("is from another run", "Group/*");
+    delete("fof.*_0+\\.");
+    load("Group/*");
+    assertEquals("0", lacking().get("Group"));
+    assertEquals(9, column("Group", 0, 1).size());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Code.class)
+  void cataloguesAloneGiveTheSameHaloes(Code code) throws IOException {
+    ToySimulation run = new ToySimulation(folder, code, 3, 8).add(0, 0, 9).add(1, 30, 9);
+    cataloguesOnly = true;
+    load();
+    cataloguesOnly = null;
+    run.add(2, 30, 9);
+    load("Group/*");
+    assertRefused("Only catalogues are loaded", "PartType4/Masses");
+    Map<String, Set<String>> chosenAlone = startAgain();
+    load("Group/*");
+    run.add(3, 30, 9);
+    delete("snap");
+    assertRefused("it comes without its particles");
+    Map<String, Set<String>> whole = startAgain();
+    chosen = SnapshotList.parse("0-2");
+    load("Group/*");
+    assertEquals(chosenAlone, stored);
+    assertTrue(column("catalogue", 0, 1).size() > 30);
+    whole.keySet().removeAll(Set.of("member", "ranked", "star", "header"));
+    stored.remove("header");
+    assertEquals(whole, stored);
   }
 
   @Test

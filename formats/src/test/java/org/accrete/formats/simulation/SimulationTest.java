@@ -454,7 +454,7 @@ class SimulationTest {
   }
 
   private static SimulationSurvey surveyOf(Path run, SnapshotSelection selection) {
-    return new SimulationSurvey(run, selection, Optional.empty(), Map.of(), false);
+    return new SimulationSurvey(run, selection, List.of(), Optional.empty(), Map.of(), false);
   }
 
   /** The relations that have rows. No row may come twice. */

@@ -25,7 +25,6 @@ import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.simulation.SimulationLoad;
-import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Codec;
 import org.accrete.formats.InputFiles;
 import org.accrete.formats.simulation.SimulationSurvey;
@@ -78,7 +77,11 @@ final class LoadTaskPlanner {
     String folder = allowed.check(Path.of(given.folder())).toString();
     LoadApi.Simulation simulation =
         given.withoutReplaced(() ->
-            SimulationListing.find(folder, SnapshotSelection.of(given.chosen()), allowed).stream()
+            SimulationListing.find(
+                    folder,
+                    SnapshotSelection.of(given.chosen(), given.readsOnlyCatalogues()),
+                    allowed)
+                .stream()
                 .map(SnapshotFiles::number)
                 .toList());
     String opening = UUID.randomUUID().toString();
@@ -92,34 +95,36 @@ final class LoadTaskPlanner {
                 simulation.skipSnapshots(),
                 simulation.recorded(),
                 simulation.scaleFactors())
-            .statingSameRun(simulation.sameRun());
+            .statingSameRun(simulation.sameRun())
+            .readingOnlyCatalogues(simulation.cataloguesOnly());
     SnapshotSelection selection = survey.selection();
     List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
+    List<SnapshotFiles> read = survey.withLoaded(found, simulation.appendedTo(), allowed::check);
     List<Origin> origins =
-        found.stream()
+        read.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
             .toList();
     List<Opened> opened = openAll(origins);
-    List<SimulationRecord> added =
-        IntStream.range(0, found.size())
-            .parallel()
-            .mapToObj(index -> found.get(index).describe(opened.get(index).versions()))
-            .toList();
-    Optional<SimulationLoad> load = SimulationListing.load(survey, found, added, allowed);
+    Optional<SimulationSurvey.Outcome> outcome =
+        survey.outcome(
+            read,
+            IntStream.range(0, read.size())
+                .parallel()
+                .mapToObj(index -> read.get(index).describe(opened.get(index).versions()))
+                .toList(),
+            opened.stream().map(Opened::sources).toList(),
+            simulation.appendedTo(),
+            allowed,
+            file -> SimulationListing.permitSkipped(file, allowed));
+    Optional<SimulationLoad> load = outcome.map(SimulationSurvey.Outcome::load);
     LoadApi.Source source =
         plan(
-            origins,
-            opened,
-            load.map(each ->
-                    survey.leftOut(
-                        found,
-                        opened.stream().map(Opened::sources).toList(),
-                        each,
-                        simulation.appendedTo()))
-                .orElse(Set.of()),
+            outcome.isPresent() ? origins : List.of(),
+            outcome.isPresent() ? opened : List.of(),
+            outcome.map(SimulationSurvey.Outcome::leftOut).orElse(Set.of()),
             Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)),
             LoadApi.Share.WHOLE);
-    return load.isPresent() && found.isEmpty()
+    return load.isPresent() && source.relations().isEmpty()
         ? source.of(List.of(SimulationSurvey.NO_SNAPSHOTS.schema()), load)
         : source.from(load);
   }

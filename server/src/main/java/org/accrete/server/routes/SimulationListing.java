@@ -3,17 +3,13 @@ package org.accrete.server.routes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.rows.InputError;
-import org.accrete.core.simulation.SimulationLoad;
-import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Codec;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.simulation.SimulationFolder;
-import org.accrete.formats.simulation.SimulationSurvey;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.security.AllowedFolders;
@@ -55,22 +51,12 @@ record SimulationListing(
   }
 
   /** A snapshot that is loaded already may since have been moved to where nodes may not read. */
-  static Optional<SimulationLoad> load(
-      SimulationSurvey survey,
-      List<SnapshotFiles> found,
-      List<SimulationRecord> added,
-      AllowedFolders allowed) {
-    return survey.load(
-        found,
-        added,
-        allowed,
-        file -> {
-          try {
-            allowed.check(file);
-          } catch (Refusal _) {
-            throw new InputError(file.toString(), "the nodes may not read it", "Use --allow.");
-          }
-        });
+  static void permitSkipped(Path file, AllowedFolders allowed) {
+    try {
+      allowed.check(file);
+    } catch (Refusal _) {
+      throw new InputError(file.toString(), "the nodes may not read it", "Use --allow.");
+    }
   }
 
   static SimulationListing of(

@@ -198,6 +198,7 @@ class OmittedRowsTest {
                 null,
                 null,
                 null,
+                null,
                 null))
         .tasks();
   }

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.TextReports;
@@ -52,14 +56,28 @@ public final class DescribeCommand extends Subcommand {
       grid.row(
               "Simulation",
               run.code()
-                  + (run.subhaloes() ? ", with subhaloes" : ", with friends-of-friends groups"))
+                  + (run.subhaloes() ? ", with subhaloes" : ", with friends-of-friends groups")
+                  + (run.cataloguesOnly() ? ", without particles" : ""))
           .row("Box size", run.boxSize() == 0 ? "not given" : run.boxSize())
           .row("Snapshots", SnapshotList.of(run.numbers()));
       addIfAny(grid, "Types", run.types());
       addIfAny(grid, "Fields", run.fields());
+      partialFields(run).forEach(line -> grid.row("Not loaded", line));
+      addIfAny(grid, "Dropped", run.droppedFields());
       addIfAny(grid, "Parameters", run.parameters().entrySet());
     }
     return grid.toString();
+  }
+
+  /** A line for each list of snapshots that some fields lack. */
+  static List<String> partialFields(SimulationRecord run) {
+    Map<String, SortedSet<String>> bySnapshots = new TreeMap<>();
+    run.lacking()
+        .forEach((field, snapshots) ->
+            bySnapshots.computeIfAbsent(snapshots, _ -> new TreeSet<>()).add(field));
+    return bySnapshots.entrySet().stream()
+        .map(each -> String.join(", ", each.getValue()) + " for the snapshots " + each.getKey())
+        .toList();
   }
 
   private static String relations(DatasetInfo dataset) {

@@ -41,6 +41,7 @@ import picocli.CommandLine.Parameters;
         Examples:
           accrete load box --simulation /data/run/output --snapshots 50-99
           accrete load box --simulation /data/run/output --snapshots 53 --replace
+          accrete load box --simulation /data/run/output --append --fields Subhalo/SubhaloSpin
           accrete load roads --schema paths.dl -F facts
           accrete load sky --schema lineage --from 'member=snapshots/*.hdf5'
           accrete load sky --schema lineage -F /data/snapshot-901 --append --on-nodes\
@@ -65,7 +66,7 @@ public final class LoadCommand extends Subcommand {
       names = "--append",
       description =
           "Add rows to relations that the data set already has. Of a simulation, add the snapshots"
-              + " that it lacks.")
+              + " and the --fields that it lacks.")
   private boolean append;
 
   @Option(
@@ -147,6 +148,9 @@ public final class LoadCommand extends Subcommand {
     terminal.note(
         "Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + cost + ".");
     Optional.ofNullable(cluster.redundancyWarning()).ifPresent(terminal::warn);
+    Optional.ofNullable(loaded.simulation()).stream()
+        .flatMap(run -> DescribeCommand.partialFields(run).stream())
+        .forEach(line -> terminal.note("Not loaded: " + line + "."));
     terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;
   }
@@ -176,7 +180,11 @@ public final class LoadCommand extends Subcommand {
                     onNodes,
                     terminal())
                 .orElseGet(() -> {
-                  terminal().note("There are no new snapshots.");
+                  terminal()
+                      .note(
+                          Objects.requireNonNull(request.fields()).isEmpty()
+                              ? "There are no new snapshots."
+                              : "There are no new snapshots or fields.");
                   return existing.orElseThrow();
                 }),
         client,

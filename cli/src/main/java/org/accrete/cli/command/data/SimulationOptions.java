@@ -51,7 +51,8 @@ final class SimulationOptions {
       paramLabel = "FIELD",
       split = ",",
       description =
-          "Also load these fields of the simulation, such as 'Group/*,PartType1/Coordinates'.")
+          "Also load these fields of the simulation, such as 'Group/*,PartType1/Coordinates'."
+              + " With --append, the snapshots that are loaded gain them too.")
   private List<String> fields = new ArrayList<>();
 
   @Option(
@@ -60,10 +61,21 @@ final class SimulationOptions {
           "The snapshots are of the data set's run. Needed only if their files cannot show that.")
   private boolean sameRun;
 
+  @Option(
+      names = "--catalogues-only",
+      description = "Load no particles. A folder that has none needs no option.")
+  private boolean cataloguesOnly;
+
   boolean given() {
-    if (folder == null && (sameRun || snapshots != null || !types.isEmpty() || !fields.isEmpty())) {
+    if (folder == null
+        && (cataloguesOnly
+            || sameRun
+            || snapshots != null
+            || !types.isEmpty()
+            || !fields.isEmpty())) {
       throw CommandFailure.badInput(
-          "--same-run, --fields, --snapshots and --types go with --simulation FOLDER.");
+          "--catalogues-only, --same-run, --fields, --snapshots and --types go with --simulation"
+              + " FOLDER.");
     }
     return folder != null;
   }
@@ -93,7 +105,8 @@ final class SimulationOptions {
         fields,
         null,
         replace,
-        sameRun);
+        sameRun,
+        cataloguesOnly);
   }
 
   /**
@@ -115,7 +128,9 @@ final class SimulationOptions {
     LoadApi.Simulation request =
         given.withoutReplaced(() ->
             SimulationFolder.find(
-                    Path.of(given.folder()), SnapshotSelection.of(given.chosen()), _ -> {})
+                    Path.of(given.folder()),
+                    SnapshotSelection.of(given.chosen(), given.readsOnlyCatalogues()),
+                    _ -> {})
                 .stream()
                 .map(SnapshotFiles::number)
                 .toList());
@@ -128,6 +143,7 @@ final class SimulationOptions {
             request.recorded(),
             request.scaleFactors())
         .statingSameRun(request.sameRun())
+        .readingOnlyCatalogues(request.cataloguesOnly())
         .open(request.appendedTo())
         .map(rows -> loader.upload(rows.sources(), Optional.of(rows.simulation())));
   }

@@ -1,0 +1,108 @@
+package org.accrete.formats.simulation;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.simulation.FieldPattern;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotHeader;
+import org.accrete.core.simulation.SnapshotList;
+
+/**
+ * The fields that a user asks for in one load. They are read from the new snapshots, and from each
+ * chosen one that the data set has without them.
+ *
+ * @param stored the relations that the simulation has given the data set
+ */
+record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<String> stored) {
+  /** The loaded snapshots that may have something to add, as far as the folder has their files. */
+  List<SnapshotFiles> toFill(Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    if (asked.isEmpty() || recorded.isEmpty()) {
+      return List.of();
+    }
+    SimulationRecord run = recorded.get();
+    Map<String, SnapshotList> lacking =
+        stored.stream()
+            .filter(relation -> FieldPattern.anyGives(asked, relation))
+            .collect(Collectors.toMap(relation -> relation, run::lacking));
+    boolean mayFindOthers =
+        patterns().anyMatch(this::mayChooseOthers)
+            || run.droppedFields().stream().anyMatch(each -> FieldPattern.anyGives(asked, each));
+    Map<Integer, List<String>> held = new HashMap<>();
+    for (int number : run.numbers()) {
+      List<String> has =
+          lacking.entrySet().stream()
+              .filter(each -> !each.getValue().contains(number))
+              .map(Map.Entry::getKey)
+              .sorted()
+              .toList();
+      if (selection.spans(number) && (mayFindOthers || has.size() < lacking.size())) {
+        held.put(number, has);
+      }
+    }
+    boolean needsParticles =
+        patterns()
+            .flatMap(pattern -> pattern.tables().stream())
+            .anyMatch(table -> table.startsWith(FieldPattern.PARTICLES) && run.loads(table));
+    boolean lacksCatalogues = run.code().equals("SWIFT") && !run.loads(FieldPattern.GROUPS);
+    var parts =
+        new SnapshotSelection(selection.snapshots(), Set.of(), run.types(), asked, !needsParticles);
+    List<SnapshotFiles> found =
+        held.isEmpty() ? List.of() : SimulationFolder.findParts(folder, parts, held, permit);
+    return lacksCatalogues
+        ? found.stream().flatMap(files -> files.withoutCatalogue().stream()).toList()
+        : found;
+  }
+
+  /**
+   * Fails if a new pattern chooses nothing, unless its haloes or particles have yet to form.
+   *
+   * @param run the data set's record after the load
+   * @param given the relations that the files gave
+   */
+  void requireMatches(SimulationRecord run, SnapshotList chosen, Set<String> given) {
+    List<SnapshotHeader> snapshots =
+        run.snapshots().stream().filter(each -> chosen.contains(each.number())).toList();
+    for (FieldPattern pattern : patterns().toList()) {
+      List<String> tables = pattern.tables().stream().filter(run::loads).toList();
+      boolean isYetToCome =
+          !tables.isEmpty()
+              && tables.stream()
+                  .allMatch(table -> snapshots.stream().allMatch(each -> each.hasNoRowsOf(table)));
+      if (!isYetToCome
+          && !isRecorded(pattern)
+          && Stream.concat(given.stream(), stored.stream()).noneMatch(pattern::chooses)) {
+        throw new InputError(
+            "--fields",
+            "no numeric field of the chosen haloes and particles matches " + pattern,
+            run.cataloguesOnly() && tables.isEmpty()
+                ? "Only catalogues are loaded, so name a field of their haloes."
+                : "accrete inspect FILE lists the fields of a snapshot or a catalogue.");
+      }
+    }
+  }
+
+  /** Whether the data set has yet to record one of the patterns. */
+  boolean isNew() {
+    return !patterns().allMatch(this::isRecorded);
+  }
+
+  private boolean mayChooseOthers(FieldPattern pattern) {
+    return stored.stream().noneMatch(pattern::chooses) || !isRecorded(pattern);
+  }
+
+  private boolean isRecorded(FieldPattern pattern) {
+    return recorded.filter(run -> run.fields().contains(pattern.toString())).isPresent();
+  }
+
+  private Stream<FieldPattern> patterns() {
+    return asked.stream().map(FieldPattern::parse);
+  }
+}
