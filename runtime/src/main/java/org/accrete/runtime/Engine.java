@@ -81,7 +81,6 @@ public final class Engine implements Network.Receiver, PlannedMoves {
   private final MemoryPool memory;
   private final RunLimits runLimits;
   private final RecentComponents recentComponents;
-  private final SealQueue sealQueue;
   private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
@@ -123,7 +122,6 @@ public final class Engine implements Network.Receiver, PlannedMoves {
     memory = MemoryPool.of(offHeap);
     runLimits = RunLimits.forVectorsOf(limits.vectorRows());
     mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
-    sealQueue = new SealQueue(memory.pager()::capacityBytes, workerCount);
     WorkerContext context =
         new WorkerContext(
             self,
@@ -133,7 +131,7 @@ public final class Engine implements Network.Receiver, PlannedMoves {
             network,
             memory,
             new MemoryAdmission(memory.pager()),
-            sealQueue,
+            new SealQueue(memory.pager()::capacityBytes, workerCount),
             parts,
             checkpoints,
             meter,
@@ -234,13 +232,9 @@ public final class Engine implements Network.Receiver, PlannedMoves {
     return memory;
   }
 
-  /**
-   * How this node could make its own copy of a part that a running stage seals. While its own parts
-   * wait to be built it makes none: receiving one costs it less, and a stand-in can do that for it.
-   */
+  /** How this node could make its own copy of a part that a running stage seals. */
   public Optional<PartRecipe> recipeFor(Part part) {
     return assignments.values().stream()
-        .filter(_ -> !sealQueue.hasBacklog())
         .flatMap(each -> each.recipeFor(part, memory, runLimits).stream())
         .findFirst();
   }

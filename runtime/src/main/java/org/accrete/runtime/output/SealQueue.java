@@ -53,11 +53,6 @@ public final class SealQueue {
     freeThreads = threads;
   }
 
-  /** Whether some file waits for a thread or for memory. */
-  public synchronized boolean hasBacklog() {
-    return !unstarted.isEmpty() || !waiting.isEmpty();
-  }
-
   /** Has the executor run the task once one of the queue's threads is free. */
   void execute(Executor compute, Runnable task) {
     Runnable inTurn =
