@@ -141,10 +141,8 @@ public final class OwnedPartition implements AutoCloseable {
             workingSet.probes(bytes);
           }
         };
-    boolean hasBroadcast =
-        assignment.broadcast.prepare(context.parts(), context.scheduler()::compute);
     return openAll(context, assignment, assignment.order.inputs(), number, noteIfProbed)
-        .filter(_ -> hasBroadcast && assignment.broadcast.hold())
+        .filter(_ -> assignment.broadcast.hold())
         .map(files -> {
           try {
             return new Partition(
@@ -358,7 +356,10 @@ public final class OwnedPartition implements AutoCloseable {
 
   /** Does nothing unless it {@link #awaitsSealing}. */
   public void beginSealing() {
-    if (awaitsSealing() && !awaitsCheckpoints && sealProgress.isReady()) {
+    if (awaitsSealing()
+        && !awaitsCheckpoints
+        && sealProgress.isReady()
+        && assignment.broadcast.areReady()) {
       sealer.begin();
     }
   }

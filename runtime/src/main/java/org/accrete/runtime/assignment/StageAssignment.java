@@ -164,6 +164,14 @@ public final class StageAssignment {
     }
   }
 
+  /**
+   * Has the tables that every node reads fetched, and says whether they are ready. Until then no
+   * partition may fire or seal. Only a node that has partitions of the stage calls it.
+   */
+  public boolean prepareBroadcast(WorkerContext context) {
+    return broadcast.prepare(context.parts(), context.scheduler()::compute);
+  }
+
   /** Present if the part is one that this stage streams, and has no symbols to crowd the heap. */
   public Optional<PartRecipe> recipeFor(Part part, Memory memory, RunLimits limits) {
     List<Store> stores = order.plan().stores();

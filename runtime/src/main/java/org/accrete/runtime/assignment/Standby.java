@@ -45,6 +45,9 @@ public final class Standby implements AutoCloseable {
       Stream stream,
       ScratchBuffers shared,
       Memory memory) {
+    if (!assignment.prepareBroadcast(context)) {
+      return Optional.empty();
+    }
     WorkingSet workingSet = new WorkingSet(memory);
     return OwnedPartition.empty(context, assignment, stream.partition(), shared, memory, workingSet)
         .map(empty -> new Standby(context, stream, empty, workingSet));

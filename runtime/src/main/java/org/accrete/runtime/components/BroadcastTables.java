@@ -112,34 +112,36 @@ public final class BroadcastTables {
     }
   }
 
-  /** Makes the caller a holder, unless the tables are not ready or have been freed. */
+  /** Makes the caller a holder, unless the tables have been freed. They need not be ready. */
   public synchronized boolean hold() {
-    boolean isReady =
-        holders > 0
-            && order.plan().relabellings().stream()
-                .allMatch(each ->
-                    components.containsKey(each.contacts()) && isRead(labels.get(each.labels())));
-    holders += isReady ? 1 : 0;
-    return isReady;
+    holders += holders > 0 ? 1 : 0;
+    return holders > 0;
+  }
+
+  /** Once they are, they stay so for every holder. */
+  public synchronized boolean areReady() {
+    return order.plan().relabellings().stream()
+        .allMatch(
+            each -> components.containsKey(each.contacts()) && isRead(labels.get(each.labels())));
   }
 
   private static boolean isRead(@Nullable BroadcastRead<?> table) {
     return table != null && table.isFinished();
   }
 
-  /** Only for a holder. */
+  /** Only for a holder, once they are ready. */
   synchronized CellComponents components(Relabelling relabelling) {
     return Objects.requireNonNull(components.get(relabelling.contacts()));
   }
 
-  /** Only for a holder. */
+  /** Only for a holder, once they are ready. */
   synchronized Optional<ComponentLabels> labels(Relabelling relabelling) {
     return relabelling
         .labels()
         .map(_ -> Objects.requireNonNull(labels.get(relabelling.labels())).reader);
   }
 
-  /** Only for a holder. */
+  /** Only for a holder, once they are ready. */
   public synchronized BestSeeds bestSeeds(Relabelling relabelling) {
     return bestSeeds.computeIfAbsent(
         relabelling.contacts(), _ -> new BestSeeds(memory, components(relabelling).count()));

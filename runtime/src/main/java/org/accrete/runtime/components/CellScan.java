@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Source;
 import org.accrete.core.query.Cancellation;
@@ -21,7 +22,7 @@ import org.accrete.runtime.state.FactSource;
 public final class CellScan implements FactSource {
   private final RunList cells;
   private final Optional<RunList> index;
-  private final Optional<CellComponents> components;
+  private final Supplier<Optional<CellComponents>> components;
   private final Optional<Labels> labels;
   private final int keyWidth;
   private final long size;
@@ -29,12 +30,15 @@ public final class CellScan implements FactSource {
   private final long[] values = new long[RowList.BLOCK_ROWS];
   private final int[] ordinals = new int[RowList.BLOCK_ROWS];
 
-  /** The caller must hold the {@code broadcast} tables for as long as it reads. */
+  /**
+   * The caller must hold the {@code broadcast} tables for as long as it reads. They must be ready
+   * by the first read, or at once if they have labels.
+   */
   public CellScan(
       Source.Cells source, Function<Long, List<TableFile>> inputs, BroadcastTables broadcast) {
     cells = RunList.of(inputs.apply(source.table())).reopen();
     index = source.index().map(table -> RunList.of(inputs.apply(table)).reopen());
-    components = source.relabelling().map(broadcast::components);
+    components = () -> source.relabelling().map(broadcast::components);
     labels =
         source
             .labelsOfCells()
@@ -85,7 +89,7 @@ public final class CellScan implements FactSource {
     if (index.isPresent()) {
       readKeys(file, index.get(), (int) first, count, columns);
     }
-    components.ifPresent(each -> each.replace(columns[keyWidth], count, ordinals));
+    components.get().ifPresent(each -> each.replace(columns[keyWidth], count, ordinals));
     return count;
   }
 

@@ -3,6 +3,7 @@ package org.accrete.runtime.components;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Source;
 import org.accrete.core.table.TableFile;
@@ -11,7 +12,7 @@ import org.accrete.runtime.state.FactSource;
 /** One partition's rows of a {@link Source.Contacts}. For one thread. */
 public final class ContactScan implements FactSource {
   private final CellScan pairs;
-  private final Optional<CellComponents> components;
+  private final Supplier<Optional<CellComponents>> components;
   private final int[] found = new int[RowList.BLOCK_ROWS];
 
   /** The caller must hold the {@code broadcast} tables for as long as it reads. */
@@ -27,7 +28,7 @@ public final class ContactScan implements FactSource {
                 source.ends()),
             inputs,
             broadcast);
-    components = source.relabelling().map(broadcast::components);
+    components = () -> source.relabelling().map(broadcast::components);
   }
 
   @Override
@@ -41,10 +42,11 @@ public final class ContactScan implements FactSource {
     for (int i = 0; i < count; i++) {
       columns[Source.Contacts.POSITION][i] = from + i;
     }
-    for (int end = 0; components.isPresent() && end < 2; end++) {
+    Optional<CellComponents> united = components.get();
+    for (int end = 0; united.isPresent() && end < 2; end++) {
       long[] component = columns[Source.Contacts.POSITION + 1 + end];
       System.arraycopy(columns[end], 0, component, 0, count);
-      components.get().replace(component, count, found);
+      united.get().replace(component, count, found);
     }
     return count;
   }

@@ -50,7 +50,7 @@ public record StreamedPart(
                     TableFile.open(
                         part, Objects.requireNonNull(inputs.get(part)), context.symbols()))
                 .toList();
-    if (!broadcast.hold()) {
+    if (!broadcast.areReady() || !broadcast.hold()) {
       throw new IllegalStateException("this node lacks the broadcast tables");
     }
     try {

@@ -59,6 +59,7 @@ public final class ReplayProgress {
   private final long shortSealNanos;
   private long sealingNanos;
   private long takenOverNanos;
+  private boolean awaitsInput;
 
   /** A seal tells its backups nothing for so long, and from then on how much it has not saved. */
   public ReplayProgress(long shortSealNanos) {
@@ -83,19 +84,24 @@ public final class ReplayProgress {
     facts.scale(fraction);
   }
 
+  /** No rewind undoes the time for which the worker waits for its input. */
+  public void setAwaitsInput(boolean awaits) {
+    awaitsInput = awaits;
+  }
+
   public void fired(long count) {
     facts.pay(count);
   }
 
   /** The stage has run for so much longer, in this generation. */
   public void ran(int generation, long forNanos) {
-    undone.add(generation, forNanos);
+    undone.add(generation, awaitsInput ? 0 : forNanos);
     nanos.pay(forNanos);
   }
 
   /** The stage has been sealing for so much longer. */
   public void sealed(long forNanos) {
-    sealingNanos += forNanos;
+    sealingNanos += awaitsInput ? 0 : forNanos;
     fixpoints.pay(1);
     nanos.pay(forNanos);
   }

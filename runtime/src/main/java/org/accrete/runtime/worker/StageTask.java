@@ -63,6 +63,7 @@ final class StageTask implements AutoCloseable {
   private List<Integer> assigned;
   private Set<OwnedPartition> evaluated = Set.of();
   private boolean charged;
+  private boolean hasBroadcast;
   private boolean pausedForCheckpoint;
   private boolean pausedForMove;
   private @Nullable List<Rewind> rewinding;
@@ -151,6 +152,8 @@ final class StageTask implements AutoCloseable {
   Activity causeOfWaiting() {
     if (failure != null || assignment.order.suspended()) {
       return Activity.WAITING_FOR_WORK;
+    } else if (awaitsBroadcast()) {
+      return Activity.WAITING_FOR_INPUT;
     } else if (evaluation == null) {
       return partitions.size() < assigned.size()
           ? Activity.WAITING_FOR_INPUT
@@ -220,7 +223,20 @@ final class StageTask implements AutoCloseable {
         && partitions.values().stream().allMatch(OwnedPartition::isRestored);
   }
 
+  private boolean awaitsBroadcast() {
+    return !hasBroadcast && !assigned.isEmpty();
+  }
+
+  /** The task answers waves and merges rows meanwhile, so a recovery waits for no slow node. */
+  private void prepareBroadcast() {
+    if (awaitsBroadcast()) {
+      hasBroadcast = assignment.prepareBroadcast(context);
+      replay.setAwaitsInput(!hasBroadcast);
+    }
+  }
+
   private int prepare() {
+    prepareBroadcast();
     if (!charged) {
       charged = true;
       assignment.heap.charge(
@@ -257,7 +273,12 @@ final class StageTask implements AutoCloseable {
             .filter(each -> !evaluated.contains(each))
             .mapToLong(each -> each.sealProgress.lostNanos())
             .sum());
-    replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), lostAfter, pendingAgain);
+    // A worker that has yet to get the tables would have fired nothing without the fault either.
+    boolean wasWaiting = awaitsBroadcast() && !evaluated.isEmpty();
+    replay.rewound(
+        rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(),
+        lostAfter,
+        wasWaiting ? 0 : pendingAgain);
     evaluated = Set.copyOf(partitions.values());
     evaluation =
         new EpochEvaluation(
@@ -285,6 +306,9 @@ final class StageTask implements AutoCloseable {
   }
 
   private int evaluate(EpochEvaluation current, int budgetRows, long nowNanos) {
+    prepareBroadcast();
+    // That wait must not look like a lost message.
+    counters.effort += awaitsBroadcast() ? 1 : 0;
     int work = 0;
     int copyingWork = 0;
     boolean lagging = false;
@@ -306,7 +330,9 @@ final class StageTask implements AutoCloseable {
     }
     work +=
         current.step(
-            budgetRows, !lagging && !pausedForMove && !assignment.order.suspended(), nowNanos);
+            budgetRows,
+            !lagging && !pausedForMove && !awaitsBroadcast() && !assignment.order.suspended(),
+            nowNanos);
     pausedForCheckpoint = lagging;
     counters.copying.note(copyingWork, work, waitsForCopy);
     assignment.heap.check();

@@ -11,6 +11,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.GraphShape;
@@ -49,6 +50,7 @@ final class FloodDrills {
               "FAULTS_AS_CONTACTS_ARE_FILTERED",
               DrillSettings.slow(5).withLargeRows(100),
               FloodDrills::asContactsAreFiltered),
+          new Drill("CRASH_AS_CELLS_ARE_UNITED", DrillSettings.of(5), FloodDrills::asOneNodeUnites),
           new Drill("FLOOD_ALONG_SEVERAL_RUNS", DrillSettings.of(5), FloodDrills::alongSeveralRuns),
           new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
 
@@ -143,6 +145,39 @@ final class FloodDrills {
       cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
     }
     return cluster.finish(query);
+  }
+
+  /** One node gets the contacts late. A crash meanwhile is not charged with the wait for it. */
+  static void asOneNodeUnites(DrillCluster cluster) {
+    List<NodeId> workers = cluster.random().shuffled(cluster.workers());
+    long[] lateUntilNanos = {0};
+    cluster
+        .network()
+        .delay(frame -> {
+          if (frame.traffic() != Network.Traffic.PARTS || !frame.to().equals(workers.getFirst())) {
+            return 0;
+          } else if (lateUntilNanos[0] == 0 && readsContacts(cluster)) {
+            lateUntilNanos[0] = cluster.timeline().now() + 40 * SECOND;
+          }
+          return Math.max(0, lateUntilNanos[0] - cluster.timeline().now());
+        });
+    long query = cluster.submit(GraphShape.PATHS.components(cluster.random(), 3_000));
+    awaitState(cluster, () -> readsContacts(cluster));
+    cluster.advance(SECOND);
+    cluster.inject(FaultType.KILL, workers.getLast(), 600 * SECOND);
+    QueryReport report = cluster.finish(query);
+    if (report.recoveries().isEmpty() || cluster.timeline().now() < lateUntilNanos[0]) {
+      throw new AssertionError("the crash did not meet the wait");
+    }
+    cluster.assertAtMost(
+        "seconds reported as lost",
+        report.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum(),
+        15);
+  }
+
+  private static boolean readsContacts(DrillCluster cluster) {
+    return cluster.state().all(RunningStage.class).stream()
+        .anyMatch(stage -> !stage.plan().relabellings().isEmpty());
   }
 
   /** A key that is in two runs has two ordinals, and only one of them has a cell. */
