@@ -21,6 +21,16 @@ These were decided on paper.
 | Particles for some snapshots and catalogues for all, in one data set | Allow; use two data sets | Two data sets. The library takes `scale` for the list of `member`'s snapshots, so a snapshot without particles would look like one without haloes |
 | How is a field missing from only some chunks found? | Open every chunk; the first and the last | The two ends, since every append lists the fields. A field that is in either is read from all, which fails where it is absent. One that only middle chunks have is recorded as lacking |
 
+## What it costs
+
+These are single runs on the real GADGET-4 run of 24 snapshots, 177,000 memberships and 1,360 haloes, with three nodes of one thread on three cores of a busy machine.
+
+| load | time | written |
+| --- | --- | --- |
+| the run again, with one field of subhaloes | 5.4 s | 11.2 MiB |
+| that field alone, added later | 1.6 s | 0.18 MiB |
+| the same command again, which finds nothing new | 0.5 s | nothing |
+
 ## What went wrong
 
 - A replacement names every relation that loses rows, even one for which it brings none. The leader took those for brought, and marked a snapshot without the field as having it.
@@ -31,5 +41,6 @@ These were decided on paper.
 
 `particle-path` numbers a particle's snapshots with a count, which is planned as a sort and a running total. Only stages had that operator. A small query could have joined all pairs,
 which for 900 snapshots is 405,000 rows and most of its budget. It now sorts between two levels, with the stages' own `WindowSorter` and `RunningTotals`, so every rank benefits.
+On the run above, a new particle's path took a median of 1.39 s in stages (5 particles), and takes 0.05 s as a small query (37 particles, the slowest 0.12 s).
 
 **Tests.** `FieldsTest`, `FusedPlansAgreeTest`, and Python's `test_fields.py` and `test_histories.py`.

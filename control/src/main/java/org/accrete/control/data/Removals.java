@@ -4,6 +4,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.IfMatch;
@@ -88,14 +90,13 @@ record Removals(Catalogue state, DatasetManager datasets) {
                   .find(DatasetEntry.class, load.dataset())
                   .orElseThrow(() -> decided.failure(target));
           decided.check(target, dataset.lastDrop(), dataset.version());
-          for (RelationSchema relation : load.relations()) {
-            dataset
-                .find(relation.relation())
-                .ifPresent(stored -> decided.check(target, stored.version(), dataset.version()));
-          }
+          Set<String> named =
+              load.relations().stream().map(RelationSchema::relation).collect(Collectors.toSet());
           // A field that has been added meanwhile would keep the rows of these snapshots.
           dataset.relations().stream()
-              .filter(each -> !load.replacesRelations() && each.origin().losesSnapshots())
+              .filter(each ->
+                  named.contains(each.name())
+                      || (!load.replacesRelations() && each.origin().losesSnapshots()))
               .forEach(stored -> decided.check(target, stored.version(), dataset.version()));
         });
   }

@@ -202,7 +202,7 @@ class FieldsTest {
   void aFieldThatOnlySomeChunksHaveIsRefused() throws IOException {
     ToySimulation run = new ToySimulation(folder, Code.AREPO, 2, 3).add(0, 900, 2);
     run.strip("GroupMassType", 1);
-    assertRefused("no dataset", "Group/*");
+    assertRefused("it has no Group/GroupMassType", "Group/*");
   }
 
   @Test
