@@ -63,6 +63,9 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes, lon
             // Each loop over a vector is compiled once, and not again inside each of its callers.
             "-XX:FreqInlineSize=70",
             "-XX:InlineSmallCode=700",
+            // A loop that is compiled as soon as a query turns to it has no counts yet. Its reads
+            // of memory would pass for rare, and stay calls for good.
+            "-XX:MinInlineFrequencyRatio=0",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow");
     // On the only core the optimising compiler takes its time from the worker, so code must be ten

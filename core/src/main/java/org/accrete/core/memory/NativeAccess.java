@@ -27,6 +27,11 @@ public final class NativeAccess {
 
   private NativeAccess() {}
 
+  /** The same address. The compiler then folds small offsets from it into each access. */
+  public static long asBase(long address) {
+    return address & (ADDRESS_MASK >>> 1);
+  }
+
   public static long getLong(long address) {
     return ALL.get(LONG, address & ADDRESS_MASK);
   }
@@ -61,6 +66,10 @@ public final class NativeAccess {
 
   public static void getBytes(long address, byte[] bytes, int count) {
     MemorySegment.copy(ALL, address, MemorySegment.ofArray(bytes), 0, count);
+  }
+
+  public static void putBytes(long address, byte[] bytes, int from, int count) {
+    MemorySegment.copy(MemorySegment.ofArray(bytes), from, ALL, address, count);
   }
 
   /** Reads a word in each cache line of a stretch. The caller must keep the result. */

@@ -116,6 +116,19 @@ public final class NativeArray implements AutoCloseable {
     }
   }
 
+  /** Sets the bits that are named, counting from the lowest of the first long. */
+  public void setBits(int[] bits, int count) {
+    if (isSpilled()) {
+      forEach(count, i -> set(bits[i] >>> 6, get(bits[i] >>> 6) | 1L << bits[i]));
+      return;
+    }
+    long start = block.unverified().address();
+    for (int i = 0, size = longs; i < count; i++) {
+      long at = addressOf(start, bits[i] >>> 6, size, Long.BYTES);
+      NativeAccess.putLong(at, NativeAccess.getLong(at) | 1L << bits[i]);
+    }
+  }
+
   private static long hasHighHalf(long word, int half) {
     return (((word >>> Integer.SIZE) ^ Integer.toUnsignedLong(half)) - 1) >>> 63;
   }

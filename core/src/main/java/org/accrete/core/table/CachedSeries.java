@@ -4,20 +4,24 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import org.accrete.core.memory.MemoryBlock;
 
-/** Reads a series from its file, or from an {@link UnpackedSeries} once it is probed often. */
-final class CachedSeries extends ProbeCache<UnpackedSeries> implements Series {
-  /** Unpacking so many bytes, into fresh memory, takes as long as it then saves in one read. */
-  private static final int BYTES_UNPACKED_PER_PROBE = 6;
+/** Reads a series from its file, or from a {@link SeriesCopy} once it is probed often. */
+final class CachedSeries extends ProbeCache<SeriesCopy> implements Series {
+  /** Copying so many bytes, into fresh memory, takes as long as it then saves in one read. */
+  private static final int BYTES_COPIED_PER_PROBE = 6;
 
-  private final boolean signed;
+  /**
+   * A series of at most so many bytes a value is copied so many times sooner. The copy is small
+   * beside the state of a query that probes it that often, and lies in few huge pages.
+   */
+  private static final int NARROW_BYTES = 2;
 
-  /** The bytes of an unpacked value, or 0 until that matters. */
-  private int width;
+  private static final int SOONER_IF_NARROW = 4;
 
-  /** It is {@code signed} if its bounds are those of its values as signed numbers. */
-  CachedSeries(PackedSeries packed, boolean signed) {
+  /** What a copy would take, or 0 until that matters. */
+  private long bytes;
+
+  CachedSeries(PackedSeries packed) {
     super(packed);
-    this.signed = signed;
   }
 
   @Override
@@ -41,26 +45,26 @@ final class CachedSeries extends ProbeCache<UnpackedSeries> implements Series {
   }
 
   @Override
-  public synchronized void seek(int[] positions, int[] ends, int count, long[] wanted) {
-    forProbes(count).seek(positions, ends, count, wanted);
-  }
-
-  @Override
   boolean wouldHavePaid(long probed) {
-    long bytes = probed * BYTES_UNPACKED_PER_PROBE;
-    if (bytes > packed.size() && width == 0) {
-      width = Math.max(1, UnpackedSeries.width(packed, signed));
+    long paid = probed * BYTES_COPIED_PER_PROBE;
+    if (paid * SOONER_IF_NARROW * Byte.SIZE <= packed.size()) {
+      return false;
     }
-    return width > 0 && bytes > packed.size() * width;
+    return bytes() < (bytes() <= packed.size() * NARROW_BYTES ? SOONER_IF_NARROW * paid : paid);
+  }
+
+  private long bytes() {
+    bytes = bytes == 0 ? SeriesCopy.bytesFor(packed) : bytes;
+    return bytes;
   }
 
   @Override
-  Optional<UnpackedSeries> begin(LongFunction<Optional<MemoryBlock>> room) {
-    return UnpackedSeries.begin(packed, signed, room);
+  Optional<SeriesCopy> begin(LongFunction<Optional<MemoryBlock>> room) {
+    return room.apply(bytes()).map(block -> new SeriesCopy(packed, block));
   }
 
   private Series forProbes(int count) {
-    UnpackedSeries copy = copyFor(count);
-    return copy == null ? packed : copy;
+    SeriesCopy copy = copyFor(count);
+    return copy == null ? packed : copy.series();
   }
 }

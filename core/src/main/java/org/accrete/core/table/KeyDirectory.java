@@ -12,7 +12,9 @@ final class KeyDirectory {
   static final int FENCE_WORDS = 3;
 
   private static final int GROUPS_PER_BUCKET = 2;
-  private static final int GUESSES_PER_BLOCK = 16;
+
+  /** So few stay in the processor's cache, and a guess is seldom more than one block short. */
+  private static final int GUESSES_PER_BLOCK = 2;
 
   private final long[] fences;
   private final int blocks;
@@ -64,15 +66,21 @@ final class KeyDirectory {
 
   /** No group with this hash comes before the bucket, and none with a lesser one after it. */
   int bucketOf(long hash) {
-    return bucketIn(blockOf(hash), hash);
+    return bucketIn(blockFrom(guesses[stepOf(hash)], hash), hash);
   }
 
-  void bucketsOf(long[] hashes, int from, int count, int[] out) {
+  /** Replaces each hash by how far into its bucket it lies, as a fraction of 2^64. */
+  void bucketsOf(long[] hashes, int count, int[] out) {
     for (int i = 0; i < count; i++) {
-      out[i] = blockOf(hashes[from + i]);
+      out[i] = guesses[stepOf(hashes[i])];
     }
     for (int i = 0; i < count; i++) {
-      out[i] = bucketIn(out[i], hashes[from + i]);
+      out[i] = blockFrom(out[i], hashes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      int at = out[i] * FENCE_WORDS;
+      out[i] = bucketIn(out[i], hashes[i]);
+      hashes[i] = (hashes[i] - fences[at + 1]) * fences[at + 2];
     }
   }
 
@@ -84,18 +92,17 @@ final class KeyDirectory {
             hash, fences[at + 1], fences[at + 2], Math.min(bucketsPerBlock, buckets - first));
   }
 
-  /** If so, groups with this hash may go on past its bucket. */
-  boolean endsBlock(long hash) {
-    return lastHash(blockOf(hash)) == hash;
-  }
-
-  /** The first block that reaches the hash, or else the last. */
-  private int blockOf(long hash) {
-    int block = guesses[stepOf(hash)];
-    while (lastHash(block) + Long.MIN_VALUE < hash + Long.MIN_VALUE && block < blocks - 1) {
+  /** The first block that reaches the hash, or else the last. The first step takes no branch. */
+  private int blockFrom(int guess, long hash) {
+    int block = guess + isShort(guess, hash);
+    while (isShort(block, hash) > 0) {
       block++;
     }
     return block;
+  }
+
+  private int isShort(int block, long hash) {
+    return (Long.compareUnsigned(lastHash(block), hash) & (block + 1 - blocks)) >>> 31;
   }
 
   private int stepOf(long hash) {

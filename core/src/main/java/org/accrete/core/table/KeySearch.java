@@ -1,39 +1,36 @@
 package org.accrete.core.table;
 
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
 import org.jspecify.annotations.Nullable;
 
-/** Finds keys and hashes among the groups of a run that has a key and some rows. */
+/**
+ * Finds keys and hashes among the groups of a run that has a key and some rows. It is an
+ * interpolation search: the directory gives a hash's bucket, and how far into the bucket it lies.
+ * That is the right group two times in three, and otherwise nearly always its neighbour.
+ */
 final class KeySearch {
-  private static final int PIECE = 512;
-
-  /** A fuller bucket is searched by halving, so keys that were chosen to collide cost little. */
-  private static final int MOST_TRIED = 16;
+  private static final int PIECE = 1024;
 
   private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
-  /** For each key that is still sought: its number, its next candidate, and its bucket's end. */
+  /** For each key that is still sought: its number, the groups that it may be, and one of those. */
   private static final class Scratch {
     final int[] sought = new int[PIECE];
-    final int[] candidates = new int[PIECE];
+    final int[] lows = new int[PIECE];
     final int[] ends = new int[PIECE];
-    final long[] values = new long[PIECE];
-    final long[] differences = new long[PIECE];
+    final int[] candidates = new int[PIECE];
+    final int[] missed = new int[PIECE];
+    final long[] hashes = new long[PIECE];
+    final long[] firsts = new long[PIECE];
+    final long[] seconds = new long[PIECE];
+    long[][] columns = {};
   }
 
   private final Run run;
   private final KeyDirectory directory;
   private final @Nullable CachedKeys cached;
   private final int[] key;
-
-  /** Which key column is compared first: the widest that is no symbol, or else -1. */
-  private final int lead;
-
   private final RowOrder order;
   private final boolean hashesMayRepeat;
   private final MergeSearch merging;
@@ -44,12 +41,6 @@ final class KeySearch {
     this.run = run;
     this.directory = directory;
     key = run.schema().key().stream().mapToInt(Integer::intValue).toArray();
-    lead =
-        IntStream.range(0, key.length)
-            .filter(k -> run.types().get(key[k]) != Type.SYMBOL)
-            .boxed()
-            .max(Comparator.comparingInt(k -> run.width(key[k])))
-            .orElse(-1);
     order = new RowOrder(run.schema().ofKey(), symbols);
     hashesMayRepeat = !run.schema().hashIdentifiesKey();
     merging = new MergeSearch(run, directory);
@@ -61,19 +52,18 @@ final class KeySearch {
       return;
     }
     Scratch scratch = SCRATCH.get();
+    if (scratch.columns.length < key.length) {
+      scratch.columns = new long[key.length][PIECE];
+    }
     for (int first = 0; first < count; first += PIECE) {
       int some = Math.min(PIECE, count - first);
       if (cached != null && cached.find(hashes, first, some, groups)) {
-        // These are too few to be worth unpacking anything for.
-        int unknown = listUnknown(groups, first, some, scratch.sought);
-        findListed(
-            keys, hashes, unknown, groups, run.extra(RunHeader.Extra.BUCKETS), cached.packed);
+        findListed(keys, hashes, listUnknown(groups, first, some, scratch.sought), groups, false);
       } else {
         for (int i = 0; i < some; i++) {
           scratch.sought[i] = first + i;
         }
-        Series leading = run.series(key[Math.max(0, lead)]);
-        findListed(keys, hashes, some, groups, run.series(RunHeader.Extra.BUCKETS), leading);
+        findListed(keys, hashes, some, groups, true);
       }
     }
   }
@@ -87,76 +77,110 @@ final class KeySearch {
     return unknown;
   }
 
-  /** The scratch lists the keys. Each round tries the next groups of every bucket that is left. */
-  private void findListed(
-      long[][] keys, long[] hashes, int count, int[] groups, Series buckets, Series leading) {
+  /**
+   * The scratch lists the keys. Each round tries one group for every key that is left. Those that a
+   * {@link KeyTable} leaves over are too few to be worth caching anything for.
+   */
+  private void findListed(long[][] keys, long[] hashes, int count, int[] groups, boolean caches) {
     Scratch scratch = SCRATCH.get();
-    SelectionVectors.gather(hashes, scratch.sought, count, scratch.values);
-    directory.bucketsOf(scratch.values, 0, count, scratch.candidates);
-    buckets.gatherPairs(scratch.candidates, count, scratch.values, scratch.differences);
-    for (int left = begin(keys, hashes, count, groups, scratch); left > 0; ) {
-      tryCandidates(keys, leading, left, scratch);
-      left = advance(left, groups, scratch);
-    }
-  }
-
-  private void tryCandidates(long[][] keys, Series leading, int count, Scratch scratch) {
-    if (lead < 0) {
-      Arrays.fill(scratch.differences, 0, count, 0);
-    } else {
-      SelectionVectors.gather(keys[lead], scratch.sought, count, scratch.differences);
-      leading.seek(scratch.candidates, scratch.ends, count, scratch.differences);
-    }
-    for (int k = 0; k < key.length; k++) {
-      if (k != lead) {
-        run.gather(key[k], scratch.candidates, count, scratch.values);
-        compare(keys[k], count, scratch);
+    SelectionVectors.gather(hashes, scratch.sought, count, scratch.hashes);
+    directory.bucketsOf(scratch.hashes, count, scratch.candidates);
+    (caches ? run.series(RunHeader.Extra.BUCKETS) : run.extra(RunHeader.Extra.BUCKETS))
+        .gatherPairs(scratch.candidates, count, scratch.firsts, scratch.seconds);
+    for (int left = begin(count, groups, scratch); left > 0; ) {
+      if (caches) {
+        gatherKeys(left, scratch);
+      } else {
+        run.packed(key[0]).gather(scratch.candidates, left, scratch.columns[0]);
       }
+      order.key.hashAll(scratch.columns, left, scratch.hashes);
+      if (hashesMayRepeat) {
+        settleTies(keys, hashes, left, scratch);
+      }
+      left = narrow(hashes, listMissed(hashes, left, groups, scratch), scratch);
     }
   }
 
-  /** The buckets' starts are in the scratch's values, and their ends in its differences. */
-  private int begin(long[][] keys, long[] hashes, int count, int[] groups, Scratch scratch) {
+  private void gatherKeys(int count, Scratch scratch) {
+    for (int k = 0; k < key.length; k++) {
+      run.gather(key[k], scratch.candidates, count, scratch.columns[k]);
+    }
+  }
+
+  /** The scratch has each bucket's bounds, and in place of the hash its fraction of the bucket. */
+  private static int begin(int count, int[] groups, Scratch scratch) {
     int left = 0;
     for (int i = 0; i < count; i++) {
       int row = scratch.sought[i];
-      int start = (int) scratch.values[i];
-      int end = (int) scratch.differences[i];
+      int low = (int) scratch.firsts[i];
+      int end = (int) scratch.seconds[i];
       groups[row] = TableFile.ABSENT;
-      if (hashesMayRepeat && directory.endsBlock(hashes[row])) {
-        end = run.groups();
-      }
-      if (end - start > MOST_TRIED) {
-        groups[row] = search(keys, hashes[row], row, start, end);
-        end = start;
-      }
       scratch.sought[left] = row;
-      scratch.candidates[left] = start;
+      scratch.lows[left] = low;
       scratch.ends[left] = end;
-      left += (start - end) >>> 31;
+      scratch.candidates[left] =
+          low + (int) Math.unsignedMultiplyHigh(scratch.hashes[i], end - low);
+      left += (low - end) >>> 31;
     }
     return left;
   }
 
-  private static void compare(long[] wanted, int count, Scratch scratch) {
+  /**
+   * Replaces each candidate that has the right hash and another key by the answer. Groups of one
+   * hash may go on past their bucket. Halving them keeps keys that were chosen to collide cheap.
+   */
+  private void settleTies(long[][] keys, long[] hashes, int count, Scratch scratch) {
+    for (int k = 0; k < key.length; k++) {
+      long[] tried = scratch.columns[k];
+      for (int i = 0; i < count; i++) {
+        int row = scratch.sought[i];
+        long difference = k == 0 ? 0 : scratch.firsts[i];
+        scratch.firsts[i] = difference | (tried[i] ^ keys[k][row]);
+      }
+    }
     for (int i = 0; i < count; i++) {
-      scratch.differences[i] |= scratch.values[i] ^ wanted[scratch.sought[i]];
+      int row = scratch.sought[i];
+      if (isNotZero(scratch.firsts[i]) > isNotZero(scratch.hashes[i] ^ hashes[row])) {
+        scratch.candidates[i] = search(keys, hashes[row], row, scratch.lows[i], run.groups());
+      }
     }
   }
 
-  private static int advance(int count, int[] groups, Scratch scratch) {
+  /** Gives the keys whose candidates have their hashes those groups, and lists the others. */
+  private static int listMissed(long[] hashes, int count, int[] groups, Scratch scratch) {
+    int listed = 0;
+    for (int i = 0; i < count; i++) {
+      int row = scratch.sought[i];
+      int isMissed = isNotZero(scratch.hashes[i] ^ hashes[row]);
+      groups[row] = scratch.candidates[i] | -isMissed;
+      scratch.missed[listed] = i;
+      listed += isMissed;
+    }
+    return listed;
+  }
+
+  /** The next candidate is the neighbour, or among many groups a quarter of the way on. */
+  private static int narrow(long[] hashes, int count, Scratch scratch) {
     int left = 0;
-    for (int i = 0; i < count; i++) {
-      int missed = (int) ((scratch.differences[i] | -scratch.differences[i]) >> 63);
-      int next = scratch.candidates[i] + 1;
-      int end = scratch.ends[i];
-      groups[scratch.sought[i]] = scratch.candidates[i] | missed;
-      scratch.sought[left] = scratch.sought[i];
-      scratch.candidates[left] = next;
+    for (int at = 0; at < count; at++) {
+      int i = scratch.missed[at];
+      int row = scratch.sought[i];
+      int tried = scratch.candidates[i];
+      int goesUp = Long.compareUnsigned(scratch.hashes[i], hashes[row]) >> 31;
+      int low = ((tried + 1) & goesUp) | (scratch.lows[i] & ~goesUp);
+      int end = (scratch.ends[i] & goesUp) | (tried & ~goesUp);
+      int step = 1 + ((end - low) >> 2);
+      scratch.sought[left] = row;
+      scratch.lows[left] = low;
       scratch.ends[left] = end;
-      left += ((next - end) & missed) >>> 31;
+      scratch.candidates[left] = tried - ((step ^ goesUp) - goesUp);
+      left += (low - end) >>> 31;
     }
     return left;
+  }
+
+  private static int isNotZero(long value) {
+    return (int) ((value | -value) >>> 63);
   }
 
   private int search(long[][] keys, long hash, int row, int start, int end) {

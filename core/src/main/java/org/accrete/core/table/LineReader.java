@@ -2,7 +2,6 @@ package org.accrete.core.table;
 
 import static org.accrete.core.table.Lines.BODY_BYTES;
 import static org.accrete.core.table.Lines.LINE_BYTES;
-import static org.accrete.core.table.Lines.LONGS;
 import static org.accrete.core.table.ReadBuffer.MOST_LINES;
 
 import java.lang.foreign.MemorySegment;
@@ -23,9 +22,14 @@ import org.accrete.core.memory.RowList;
  * any thread.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
-final class LineReader {
+final class LineReader implements Body {
   private static final int BODY_BITS = BODY_BYTES * Byte.SIZE;
   private static final int LINES_PER_PAGE = 4096 / LINE_BYTES;
+
+  /** A multiplication by this divides by {@link #BODY_BITS}. */
+  private static final long PER_BODY_BITS = Long.divideUnsigned(-1L, BODY_BITS) + 1;
+
+  private static final long NO_LINE = Long.MAX_VALUE;
 
   /** By the number of lines. Sound lines have the CRC that zeros would. */
   private static final int[] SOUND_CRCS =
@@ -72,8 +76,8 @@ final class LineReader {
     return byPage;
   }
 
-  /** Unpacks at most {@link RowList#BLOCK_ROWS} consecutive values to {@code out[at..]}. */
-  void unpack(long firstBit, int width, int count, long[] out, int at) {
+  @Override
+  public void unpack(long firstBit, int width, int count, long[] out, int at) {
     ReadBuffer buffer = ReadBuffer.ofThread();
     BitPacker.unpack(buffer.bytes, fetch(firstBit, count * width, buffer), width, count, out, at);
   }
@@ -89,6 +93,16 @@ final class LineReader {
     return words;
   }
 
+  /** Copies bytes of the body to native memory. */
+  void copy(long offset, int length, long toAddress) {
+    ReadBuffer buffer = ReadBuffer.ofThread();
+    for (int done = 0, some; done < length; done += some) {
+      some = Math.min(length - done, (MOST_LINES - 1) * BODY_BYTES);
+      int place = fetch((offset + done) * Byte.SIZE, some * Byte.SIZE, buffer);
+      NativeAccess.putBytes(toAddress + done, buffer.bytes, place / Byte.SIZE, some);
+    }
+  }
+
   /** Copies one stretch, and returns its place in the copy. */
   private int fetch(long firstBit, int length, ReadBuffer buffer) {
     long first = firstBit / BODY_BITS;
@@ -102,23 +116,23 @@ final class LineReader {
     for (int i = 0; i < count; i++) {
       Lines.toggle(buffer.bytes, i, tag(first + i));
     }
-    verify(buffer.bytes, count, first);
+    verify(Lines.crc(buffer.bytes, 0, count * LINE_BYTES), count, first);
     Lines.restride(
         buffer.bytes, LINE_BYTES, LINE_BYTES, buffer.bytes, BODY_BYTES, BODY_BYTES, count - 1);
     return place;
   }
 
-  /** Copies the first of the stretches that the buffer lists, and fills in their places. */
-  void fetchEach(int count, ReadBuffer buffer) {
+  @Override
+  public void fetchEach(int count, ReadBuffer buffer) {
     long sizes = listLines(count, buffer);
     int listed = (int) sizes;
     if (byPage) {
       requestEach(buffer.lines, listed);
     }
-    buffer.touched = touch(buffer.lines, listed);
-    copyLines(buffer.lines, listed, buffer.bytes);
-    verify(buffer.bytes, listed, buffer.lines[0]);
-    closeUp(buffer.continuations, (int) (sizes >>> Integer.SIZE), buffer.bytes);
+    buffer.touched = touchEach(buffer.lines, listed);
+    copyLines(buffer.lines, listed, buffer.copyAddress);
+    verify(Lines.crc(buffer.copy, listed * LINE_BYTES), listed, buffer.lines[0]);
+    closeUp(buffer.continuations, (int) (sizes >>> Integer.SIZE), buffer.copyAddress);
   }
 
   /**
@@ -126,21 +140,24 @@ final class LineReader {
    * number of lines, and in the high half the number of continuations.
    */
   private static long listLines(int count, ReadBuffer buffer) {
+    long[] firstBits = buffer.firstBits;
+    long[] listed = buffer.lines;
+    long beforeCopy = (buffer.copyAddress - LINE_BYTES) * Byte.SIZE;
     int size = 0;
     int continuations = 0;
-    long last = -1;
+    long last = NO_LINE;
     for (int i = 0; i < count; i++) {
-      long line = buffer.firstBits[i] / BODY_BITS;
-      int within = (int) (buffer.firstBits[i] - line * BODY_BITS);
-      buffer.lines[size] = line;
-      size += (int) (((line - last) | (last - line)) >>> 63);
-      buffer.places[i] = (size - 1) * LINE_BYTES * Byte.SIZE + within;
+      long line = Math.multiplyHigh(firstBits[i], PER_BODY_BITS);
+      int within = (int) (firstBits[i] - line * BODY_BITS);
+      listed[size] = line;
+      size += (int) (-(line ^ last) >>> 63);
+      buffer.places[i] = beforeCopy + (size * LINE_BYTES * Byte.SIZE + within);
       int goesOn = (BODY_BITS - within - buffer.lengths[i]) >> 31;
-      buffer.lines[size] = line + 1;
+      listed[size] = line + 1;
       buffer.continuations[continuations] = size;
       size -= goesOn;
       continuations -= goesOn;
-      last = line | goesOn;
+      last = line | (goesOn & NO_LINE);
     }
     return (long) continuations << Integer.SIZE | size;
   }
@@ -161,7 +178,7 @@ final class LineReader {
   }
 
   /** So short a loop lets the processor overlap the cache misses. */
-  private long touch(long[] listed, int count) {
+  private long touchEach(long[] listed, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += NativeAccess.getLong(address + Objects.checkIndex(listed[i], lines) * LINE_BYTES);
@@ -169,29 +186,39 @@ final class LineReader {
     return sum;
   }
 
+  /** A page that is not cached must be asked for first, so it is left alone. */
+  @Override
+  public long touch(long firstBit, long endBit) {
+    long first = firstBit / BODY_BITS;
+    long end = byPage ? first : endBit / BODY_BITS + 1;
+    Objects.checkFromToIndex(first, end, lines);
+    return NativeAccess.touch(address + first * LINE_BYTES, (end - first) * LINE_BYTES);
+  }
+
   /** Eight words take a quarter of the time of a call that copies them. */
-  private void copyLines(long[] listed, int count, byte[] copy) {
+  private void copyLines(long[] listed, int count, long copy) {
     for (int i = 0; i < count; i++) {
-      long from = address + listed[i] * LINE_BYTES;
-      int to = i * LINE_BYTES;
-      LONGS.set(copy, to, NativeAccess.getLong(from));
-      LONGS.set(copy, to + 8, NativeAccess.getLong(from + 8));
-      LONGS.set(copy, to + 16, NativeAccess.getLong(from + 16));
-      LONGS.set(copy, to + 24, NativeAccess.getLong(from + 24));
-      LONGS.set(copy, to + 32, NativeAccess.getLong(from + 32));
-      LONGS.set(copy, to + 40, NativeAccess.getLong(from + 40));
-      LONGS.set(copy, to + 48, NativeAccess.getLong(from + 48));
-      LONGS.set(
-          copy, to + 56, NativeAccess.getLong(from + 56) ^ ((long) tag(listed[i]) << Integer.SIZE));
+      long from = NativeAccess.asBase(address + listed[i] * LINE_BYTES);
+      long to = NativeAccess.asBase(copy + (long) i * LINE_BYTES);
+      long tag = (long) tag(listed[i]) << Integer.SIZE;
+      NativeAccess.putLong(to, NativeAccess.getLong(from));
+      NativeAccess.putLong(to + 8, NativeAccess.getLong(from + 8));
+      NativeAccess.putLong(to + 16, NativeAccess.getLong(from + 16));
+      NativeAccess.putLong(to + 24, NativeAccess.getLong(from + 24));
+      NativeAccess.putLong(to + 32, NativeAccess.getLong(from + 32));
+      NativeAccess.putLong(to + 40, NativeAccess.getLong(from + 40));
+      NativeAccess.putLong(to + 48, NativeAccess.getLong(from + 48));
+      NativeAccess.putLong(to + 56, NativeAccess.getLong(from + 56) ^ tag);
     }
   }
 
   /** Moves each continuation over the check word before it. */
-  private static void closeUp(int[] continuations, int count, byte[] copy) {
+  private static void closeUp(int[] continuations, int count, long copy) {
     for (int i = 0; i < count; i++) {
-      int start = continuations[i] * LINE_BYTES;
+      long checkWord =
+          NativeAccess.asBase(copy + (long) continuations[i] * LINE_BYTES - Integer.BYTES);
       for (int at = 0; at < LINE_BYTES; at += Long.BYTES) {
-        LONGS.set(copy, start + at - Integer.BYTES, (long) LONGS.get(copy, start + at));
+        NativeAccess.putLong(checkWord + at, NativeAccess.getLong(checkWord + at + Integer.BYTES));
       }
     }
   }
@@ -205,9 +232,9 @@ final class LineReader {
     return Lines.tag(salts[(int) (line >>> Lines.FRAME_BITS)], line);
   }
 
-  private void verify(byte[] copy, int count, long firstLine) {
+  private void verify(int crc, int count, long firstLine) {
     Reference.reachabilityFence(file);
-    if (Lines.crc(copy, 0, count * LINE_BYTES) != SOUND_CRCS[count]) {
+    if (crc != SOUND_CRCS[count]) {
       throw new CorruptBlock(part, firstLine * LINE_BYTES);
     }
   }

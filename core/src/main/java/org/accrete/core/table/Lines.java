@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -67,6 +68,12 @@ final class Lines {
   static int crc(byte[] bytes, int start, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, start, length);
+    return (int) crc.getValue();
+  }
+
+  static int crc(ByteBuffer bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes.clear().limit(length));
     return (int) crc.getValue();
   }
 

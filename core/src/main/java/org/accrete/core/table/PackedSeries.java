@@ -28,19 +28,44 @@ final class PackedSeries implements Series {
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[2 * PIECE]);
 
-  private static final int MOST_SOUGHT = 4;
-
   /** Starting to read consecutive values takes as long as gathering so many. */
   private static final int GATHERED_PER_READ = 12;
 
-  /** The descriptors, and whether any block is in runs. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Blocks(long[] words, boolean hasRuns) {}
+  /** A probe reads only a descriptor's first words. */
+  private static final int PROBED_WORDS = SLOPE + 1;
 
-  private final LineReader body;
+  /**
+   * The descriptors, and the flags that any of them has, and that all have. The {@code probed}
+   * words are also kept by themselves, so that more of them stay in the processor's cache.
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Blocks(long[] words, long[] probed, long anyFlags, long commonFlags) {
+    static Blocks of(long[] words) {
+      long[] probed = new long[words.length / WORDS * PROBED_WORDS];
+      long anyFlags = 0;
+      long commonFlags = -1;
+      for (int block = 0; block * WORDS < words.length; block++) {
+        System.arraycopy(words, block * WORDS, probed, block * PROBED_WORDS, PROBED_WORDS);
+        anyFlags |= words[block * WORDS + LAYOUT];
+        commonFlags &= words[block * WORDS + LAYOUT];
+      }
+      return new Blocks(words, probed, anyFlags, commonFlags);
+    }
+
+    boolean hasRuns() {
+      return (anyFlags & RUN_LENGTH) != 0;
+    }
+  }
+
+  final LineReader file;
+
+  private final Body body;
   private final long descriptorOffset;
   private final long size;
   private final int blockBits;
+
+  /** The positions that an int can name. */
+  private final int reach;
 
   /** In a wide run, the system's own reading ahead would mostly fetch other columns. */
   private final boolean readsAhead;
@@ -49,12 +74,57 @@ final class PackedSeries implements Series {
   private volatile @Nullable Blocks blocks;
 
   PackedSeries(
-      LineReader body, long descriptorOffset, long size, int blockBits, boolean readsAhead) {
+      LineReader file, long descriptorOffset, long size, int blockBits, boolean readsAhead) {
+    this(file, file, descriptorOffset, size, blockBits, readsAhead);
+  }
+
+  private PackedSeries(
+      LineReader file,
+      Body body,
+      long descriptorOffset,
+      long size,
+      int blockBits,
+      boolean readsAhead) {
     this.readsAhead = readsAhead;
+    this.file = file;
     this.body = body;
     this.descriptorOffset = descriptorOffset;
     this.size = size;
+    reach = (int) Math.min(size, Integer.MAX_VALUE);
     this.blockBits = blockBits;
+  }
+
+  /** The same values, read from a copy of the blocks that has descriptors of its own. */
+  PackedSeries over(SeriesCopy copy, long[] descriptors) {
+    PackedSeries series = new PackedSeries(file, copy, descriptorOffset, size, blockBits, false);
+    series.blocks = Blocks.of(descriptors);
+    return series;
+  }
+
+  long[] descriptors() {
+    return blocks().words;
+  }
+
+  /** Where a block's bytes begin in the body. */
+  long firstByte(int block) {
+    return firstBit(descriptors()[block * WORDS + LAYOUT], lengthOf(block)) / Byte.SIZE;
+  }
+
+  long endByte(int block) {
+    long layout = descriptors()[block * WORDS + LAYOUT];
+    int residuals = lengthOf(block);
+    if ((layout & RUN_LENGTH) != 0) {
+      long[] lastMark = new long[1];
+      body.unpack(BlockDescriptor.firstBit(layout) - MARK_BITS, MARK_BITS, 1, lastMark, 0);
+      residuals = BlockDescriptor.run(lastMark[0], residuals - 1) + 1;
+    }
+    return Math.ceilDiv(bitOf(layout, residuals), Byte.SIZE);
+  }
+
+  private static long firstBit(long layout, int values) {
+    return (layout & RUN_LENGTH) == 0
+        ? BlockDescriptor.firstBit(layout)
+        : BlockDescriptor.firstMarkBit(layout, values);
   }
 
   long size() {
@@ -62,7 +132,7 @@ final class PackedSeries implements Series {
   }
 
   boolean isReadByPage() {
-    return body.isReadByPage();
+    return body == file && file.isReadByPage();
   }
 
   /** How many words the descriptors take for so many values. */
@@ -76,12 +146,7 @@ final class PackedSeries implements Series {
   }
 
   private Blocks readBlocks() {
-    long[] words = body.words(descriptorOffset, descriptorWords(size, blockBits));
-    long flags = 0;
-    for (int at = LAYOUT; at < words.length; at += WORDS) {
-      flags |= words[at];
-    }
-    Blocks read = new Blocks(words, (flags & RUN_LENGTH) != 0);
+    Blocks read = Blocks.of(file.words(descriptorOffset, descriptorWords(size, blockBits)));
     blocks = read;
     return read;
   }
@@ -98,11 +163,6 @@ final class PackedSeries implements Series {
       all = all.union(new Statistics.ColumnBounds(words[at + LEAST], words[at + GREATEST]));
     }
     return all;
-  }
-
-  /** How many bits a value takes in the first block. */
-  int firstWidth() {
-    return BlockDescriptor.width(blocks().words[LAYOUT]);
   }
 
   @Override
@@ -133,14 +193,11 @@ final class PackedSeries implements Series {
   private void readAhead(long[] words, int firstBlock, int lastBlock) {
     for (int block = firstBlock; block <= lastBlock && block * WORDS < words.length; block++) {
       long layout = words[block * WORDS + LAYOUT];
-      long start =
-          (layout & RUN_LENGTH) == 0
-              ? bitOf(layout, 0)
-              : BlockDescriptor.firstMarkBit(layout, lengthOf(block));
+      long start = firstBit(layout, lengthOf(block));
       long end = bitOf(layout, lengthOf(block));
       long next =
           (block + 1) * WORDS < words.length ? bitOf(words[(block + 1) * WORDS + LAYOUT], 0) : end;
-      body.readAhead(start, next > start ? Math.min(end, next) : end);
+      file.readAhead(start, next > start ? Math.min(end, next) : end);
     }
   }
 
@@ -201,45 +258,77 @@ final class PackedSeries implements Series {
 
   @Override
   public void gather(int[] positions, int count, long[] out) {
-    Blocks all = blocks();
     ReadBuffer buffer = ReadBuffer.ofThread();
-    for (int from = 0; from < count; from += ReadBuffer.MOST_STRETCHES) {
-      int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
-      if (readStretches(positions, from, from + some, out)) {
-        continue;
-      } else if (readSpan(positions, from, some, 1, buffer)) {
+    for (int from = 0; from < count; from += PIECE) {
+      int to = Math.min(count, from + PIECE);
+      if (!readStretches(positions, from, to, buffer, out)) {
+        gatherEach(positions, from, to, buffer, out);
+      }
+    }
+  }
+
+  private void gatherEach(int[] positions, int first, int end, ReadBuffer buffer, long[] out) {
+    Blocks all = blocks();
+    for (int from = first; from < end; from += ReadBuffer.MOST_STRETCHES) {
+      int some = Math.min(ReadBuffer.MOST_STRETCHES, end - from);
+      if (readSpan(positions, from, some, 1, buffer)) {
         pickFromSpan(positions, from, some, 0, buffer, out);
         continue;
-      } else if (all.hasRuns) {
-        locateMarks(all.words, positions, from, some, buffer);
+      }
+      locate(all.probed, positions, from, some, buffer, out);
+      if (all.hasRuns()) {
+        locateMarks(all.probed, positions, from, some, buffer);
         body.fetchEach(some, buffer);
-        locateInRuns(all.words, positions, from, some, buffer);
-      } else {
-        locate(all.words, positions, from, some, 1, buffer);
+        locateInRuns(all.probed, positions, from, some, buffer);
       }
       body.fetchEach(some, buffer);
-      decode(all.words, positions, from, some, buffer, out);
+      addResiduals(from, some, buffer, out);
+      if ((all.commonFlags & HASHED) != 0) {
+        Hashing.invertEach(out, from, from + some);
+      } else if ((all.anyFlags & HASHED) != 0) {
+        invertHashed(all.probed, positions, from, from + some, out);
+      }
     }
   }
 
   /** Says false, having read nothing, unless the positions mostly follow each other. */
-  private boolean readStretches(int[] positions, int from, int to, long[] out) {
-    int breaks = 1;
-    for (int i = from + 1; i < to; i++) {
-      int gap = positions[i] - positions[i - 1] - 1;
-      breaks += (gap | -gap) >>> 31;
+  private boolean readStretches(int[] positions, int from, int to, ReadBuffer buffer, long[] out) {
+    int[] breaks = buffer.breaks;
+    int stretches = listBreaks(positions, from, to, (to - from) / GATHERED_PER_READ, breaks);
+    if (stretches > 1 && !blocks().hasRuns()) {
+      buffer.touched = touchStretches(positions, breaks, stretches);
     }
-    if (breaks * GATHERED_PER_READ > to - from) {
-      return false;
+    for (int i = 0; i < stretches; i++) {
+      read(positions[breaks[i]], breaks[i + 1] - breaks[i], out, breaks[i]);
     }
-    for (int start = from, end; start < to; start = end) {
-      end = breaks == 1 ? to : start + 1;
-      while (end < to && positions[end] == positions[end - 1] + 1) {
-        end++;
+    return stretches > 0;
+  }
+
+  /** Lists where stretches begin, and then the end. Says how many they are, or 0 if too many. */
+  private static int listBreaks(int[] positions, int from, int to, int most, int[] breaks) {
+    int count = 1;
+    breaks[0] = from;
+    for (int i = from + 1; i < to && count <= most; i++) {
+      if (positions[i] != positions[i - 1] + 1) {
+        breaks[count++] = i;
       }
-      read(positions[start], end - start, out, start);
     }
-    return true;
+    breaks[count] = to;
+    return count <= most ? count : 0;
+  }
+
+  /** Overlaps their cache misses, as far as each lies in one block. */
+  private long touchStretches(int[] positions, int[] breaks, int stretches) {
+    long[] probed = blocks().probed;
+    long sum = 0;
+    for (int i = 0; i < stretches; i++) {
+      int position = positions[breaks[i]];
+      long layout = probed[descriptorOf(position) + LAYOUT];
+      int first = indexInBlock(position);
+      int end = Math.min(lengthOf(position >>> blockBits), first + breaks[i + 1] - breaks[i]);
+      sum += body.touch(bitOf(layout, first), bitOf(layout, end));
+    }
+    return sum;
   }
 
   /**
@@ -272,7 +361,7 @@ final class PackedSeries implements Series {
 
   @Override
   public void gatherPairs(int[] positions, int count, long[] firsts, long[] seconds) {
-    long[] words = blocks().words;
+    long[] probed = blocks().probed;
     ReadBuffer buffer = ReadBuffer.ofThread();
     for (int from = 0; from < count; from += ReadBuffer.MOST_STRETCHES) {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
@@ -281,10 +370,15 @@ final class PackedSeries implements Series {
         pickFromSpan(positions, from, some, 1, buffer, seconds);
         continue;
       }
-      locate(words, positions, from, some, 2, buffer);
+      locatePairs(probed, positions, from, some, buffer, firsts, seconds);
       body.fetchEach(some, buffer);
-      decodePairs(words, positions, from, some, buffer, firsts, seconds);
+      addResidualPairs(from, some, buffer, firsts, seconds);
     }
+    readAcrossBlocks(positions, count, seconds);
+  }
+
+  /** The value after a block's last has a descriptor of its own. */
+  private void readAcrossBlocks(int[] positions, int count, long[] seconds) {
     for (int i = 0; i < count; i++) {
       if (indexInBlock(positions[i] + 1) == 0) {
         seconds[i] = get(positions[i] + 1L);
@@ -292,41 +386,49 @@ final class PackedSeries implements Series {
     }
   }
 
-  @Override
-  public void seek(int[] positions, int[] ends, int count, long[] wanted) {
-    long[] words = blocks().words;
-    ReadBuffer buffer = ReadBuffer.ofThread();
-    for (int from = 0; from < count; from += ReadBuffer.MOST_STRETCHES) {
-      int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
-      locateFew(words, positions, ends, from, some, buffer);
-      body.fetchEach(some, buffer);
-      match(words, positions, ends, from, some, buffer, wanted);
-    }
-  }
-
+  /** Lists the residuals' stretches, and gives the values that they must be added to. */
   private void locate(
-      long[] words, int[] positions, int from, int count, int values, ReadBuffer buffer) {
+      long[] probed, int[] positions, int from, int count, ReadBuffer buffer, long[] out) {
+    long[] firstBits = buffer.firstBits;
+    int[] lengths = buffer.lengths;
     for (int i = 0; i < count; i++) {
-      long layout = words[descriptorOf(positions[from + i]) + LAYOUT];
-      buffer.firstBits[i] = bitOf(layout, indexInBlock(positions[from + i]));
-      buffer.lengths[i] = values * BlockDescriptor.width(layout);
+      int at = descriptorOf(positions[from + i]);
+      int index = indexInBlock(positions[from + i]);
+      long line = index * probed[at + SLOPE];
+      long layout = probed[at + LAYOUT];
+      out[from + i] = probed[at + BASE] + (line >> BlockDescriptor.fractionBits(layout));
+      firstBits[i] = bitOf(layout, index);
+      lengths[i] = BlockDescriptor.width(layout);
     }
   }
 
-  private void locateFew(
-      long[] words, int[] positions, int[] ends, int from, int count, ReadBuffer buffer) {
+  private void locatePairs(
+      long[] probed,
+      int[] positions,
+      int from,
+      int count,
+      ReadBuffer buffer,
+      long[] firsts,
+      long[] seconds) {
+    long[] firstBits = buffer.firstBits;
+    int[] lengths = buffer.lengths;
     for (int i = 0; i < count; i++) {
-      int position = positions[from + i];
-      long layout = words[descriptorOf(position) + LAYOUT];
-      buffer.firstBits[i] = bitOf(layout, indexInBlock(position));
-      buffer.lengths[i] = soughtFrom(position, ends[from + i]) * BlockDescriptor.width(layout);
+      int at = descriptorOf(positions[from + i]);
+      int index = indexInBlock(positions[from + i]);
+      long slope = probed[at + SLOPE];
+      long layout = probed[at + LAYOUT];
+      int shift = BlockDescriptor.fractionBits(layout);
+      firsts[from + i] = probed[at + BASE] + ((index * slope) >> shift);
+      seconds[from + i] = probed[at + BASE] + ((index * slope + slope) >> shift);
+      firstBits[i] = bitOf(layout, index);
+      lengths[i] = 2 * BlockDescriptor.width(layout);
     }
   }
 
-  private void locateMarks(long[] words, int[] positions, int from, int count, ReadBuffer buffer) {
+  private void locateMarks(long[] probed, int[] positions, int from, int count, ReadBuffer buffer) {
     for (int i = 0; i < count; i++) {
       int position = positions[from + i];
-      long layout = words[descriptorOf(position) + LAYOUT];
+      long layout = probed[descriptorOf(position) + LAYOUT];
       long firstMark = BlockDescriptor.firstMarkBit(layout, lengthOf(position >>> blockBits));
       long mark = indexInBlock(position) / VALUES_PER_MARK;
       buffer.firstBits[i] = (layout & RUN_LENGTH) == 0 ? 0 : firstMark + mark * MARK_BITS;
@@ -334,89 +436,41 @@ final class PackedSeries implements Series {
     }
   }
 
-  private void locateInRuns(long[] words, int[] positions, int from, int count, ReadBuffer marks) {
+  private void locateInRuns(long[] probed, int[] positions, int from, int count, ReadBuffer marks) {
     for (int i = 0; i < count; i++) {
-      long layout = words[descriptorOf(positions[from + i]) + LAYOUT];
+      long layout = probed[descriptorOf(positions[from + i]) + LAYOUT];
       int index = indexInBlock(positions[from + i]);
-      int run = BlockDescriptor.run(marks.bitsFrom(marks.places[i]), index);
+      int run = BlockDescriptor.run(ReadBuffer.bitsAt(marks.places[i]), index);
       marks.firstBits[i] = bitOf(layout, (layout & RUN_LENGTH) == 0 ? index : run);
       marks.lengths[i] = BlockDescriptor.width(layout);
     }
   }
 
-  private void decode(
-      long[] words, int[] positions, int from, int count, ReadBuffer buffer, long[] out) {
+  private static void addResiduals(int from, int count, ReadBuffer buffer, long[] out) {
+    long[] places = buffer.places;
+    int[] widths = buffer.lengths;
     for (int i = 0; i < count; i++) {
-      int at = (positions[from + i] >>> blockBits) * WORDS;
-      long layout = words[at + LAYOUT];
-      long line =
-          (indexInBlock(positions[from + i]) * words[at + SLOPE])
-              >> BlockDescriptor.fractionBits(layout);
-      long residual = buffer.bitsFrom(buffer.places[i]) & BlockDescriptor.mask(layout);
-      long value = words[at + BASE] + line + residual;
-      out[from + i] = (layout & HASHED) == 0 ? value : Hashing.invert(value);
+      out[from + i] += ReadBuffer.bitsAt(places[i]) & BlockDescriptor.mask(widths[i]);
     }
   }
 
-  private void decodePairs(
-      long[] words,
-      int[] positions,
-      int from,
-      int count,
-      ReadBuffer buffer,
-      long[] firsts,
-      long[] seconds) {
+  private static void addResidualPairs(
+      int from, int count, ReadBuffer buffer, long[] firsts, long[] seconds) {
+    long[] places = buffer.places;
+    int[] lengths = buffer.lengths;
     for (int i = 0; i < count; i++) {
-      int at = (positions[from + i] >>> blockBits) * WORDS;
-      long layout = words[at + LAYOUT];
-      long base = words[at + BASE];
-      long slope = words[at + SLOPE];
-      long line = indexInBlock(positions[from + i]) * slope;
-      int shift = BlockDescriptor.fractionBits(layout);
-      long mask = BlockDescriptor.mask(layout);
-      long first = buffer.bitsFrom(buffer.places[i]) & mask;
-      long second = buffer.bitsFrom(buffer.places[i] + BlockDescriptor.width(layout)) & mask;
-      firsts[from + i] = base + (line >> shift) + first;
-      seconds[from + i] = base + ((line + slope) >> shift) + second;
+      int width = lengths[i] >>> 1;
+      long mask = BlockDescriptor.mask(width);
+      firsts[from + i] += ReadBuffer.bitsAt(places[i]) & mask;
+      seconds[from + i] += ReadBuffer.bitsAt(places[i] + width) & mask;
     }
   }
 
-  private int soughtFrom(int position, int end) {
-    return Math.min(MOST_SOUGHT, Math.min(end - position, indexInBlock(~position) + 1));
-  }
-
-  /** It has no branch, so it also compares bits past each stretch, and ignores the outcome. */
-  private void match(
-      long[] words,
-      int[] positions,
-      int[] ends,
-      int from,
-      int count,
-      ReadBuffer buffer,
-      long[] wanted) {
-    for (int i = 0; i < count; i++) {
-      int position = positions[from + i];
-      int at = (position >>> blockBits) * WORDS;
-      long layout = words[at + LAYOUT];
-      long slope = words[at + SLOPE];
-      long line = indexInBlock(position) * slope;
-      int shift = BlockDescriptor.fractionBits(layout);
-      long mask = BlockDescriptor.mask(layout);
-      long sought =
-          ((layout & HASHED) == 0 ? wanted[from + i] : Hashing.ofOne(wanted[from + i]))
-              - words[at + BASE];
-      int place = buffer.places[i];
-      int width = BlockDescriptor.width(layout);
-      int misses = 0;
-      for (int tried = 0; tried < MOST_SOUGHT; tried++, place += width, line += slope) {
-        long difference = sought - (line >> shift) - (buffer.bitsFrom(place) & mask);
-        misses |= (int) ((difference | -difference) >>> 63) << tried;
+  private void invertHashed(long[] probed, int[] positions, int from, int to, long[] values) {
+    for (int i = from; i < to; i++) {
+      if ((probed[descriptorOf(positions[i]) + LAYOUT] & HASHED) != 0) {
+        values[i] = Hashing.invert(values[i]);
       }
-      int passed =
-          Math.min(
-              soughtFrom(position, ends[from + i]) - 1, Integer.numberOfTrailingZeros(~misses));
-      positions[from + i] = position + passed;
-      wanted[from + i] = (misses >>> passed) & 1L;
     }
   }
 
@@ -425,14 +479,14 @@ final class PackedSeries implements Series {
   }
 
   private int descriptorOf(int position) {
-    return (int) (Objects.checkIndex(position, size) >>> blockBits) * WORDS;
+    return (Objects.checkIndex(position, reach) >>> blockBits) * PROBED_WORDS;
   }
 
   private int indexInBlock(int position) {
     return position & ((1 << blockBits) - 1);
   }
 
-  private int lengthOf(int block) {
+  int lengthOf(int block) {
     return (int) Math.min(1 << blockBits, size - ((long) block << blockBits));
   }
 }

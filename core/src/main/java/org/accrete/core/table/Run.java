@@ -34,10 +34,7 @@ final class Run implements TableFile {
     header = RunHeader.read(body);
     packed = header.series(body);
     series = new CachedSeries[packed.length];
-    Arrays.setAll(
-        series,
-        at ->
-            new CachedSeries(packed[at], at >= schema().width() || types().get(at) == Type.NUMBER));
+    Arrays.setAll(series, at -> new CachedSeries(packed[at]));
     listed =
         new SymbolListReader(
             extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
@@ -52,6 +49,10 @@ final class Run implements TableFile {
 
   PackedSeries extra(RunHeader.Extra which) {
     return packed[schema().width() + which.ordinal()];
+  }
+
+  PackedSeries packed(int column) {
+    return packed[column];
   }
 
   Series series(RunHeader.Extra which) {
@@ -121,11 +122,6 @@ final class Run implements TableFile {
   @Override
   public boolean isKey(int column) {
     return isKey[column];
-  }
-
-  /** About how many bits a value takes. It must have rows. */
-  int width(int column) {
-    return packed[column].firstWidth();
   }
 
   @Override

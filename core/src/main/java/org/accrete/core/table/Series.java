@@ -1,7 +1,7 @@
 package org.accrete.core.table;
 
 /** A sequence of longs in a run, as a probe reads it: a column, or a part of the index. */
-sealed interface Series permits CachedSeries, PackedSeries, UnpackedSeries {
+sealed interface Series permits CachedSeries, PackedSeries {
   /** Reads consecutive values to {@code out[at..]}. */
   void read(long from, int count, long[] out, int at);
 
@@ -16,11 +16,4 @@ sealed interface Series permits CachedSeries, PackedSeries, UnpackedSeries {
 
   /** Reads scattered values and those that follow them. Only for a series of the index. */
   void gatherPairs(int[] positions, int count, long[] firsts, long[] seconds);
-
-  /**
-   * Moves each position on to the wanted value, if that is among the next few before its end, and
-   * otherwise to the last of those. Replaces the wanted value by zero in the first case only. Only
-   * for a key column.
-   */
-  void seek(int[] positions, int[] ends, int count, long[] wanted);
 }

@@ -133,7 +133,7 @@ class DamagedRunTest {
   }
 
   @Test
-  void anUnpackedColumnIsVerifiedWholeAndOutlivesDamageToTheFile() {
+  void aCopiedColumnIsVerifiedWholeAndOutlivesDamageToTheFile() {
     TableImage image = index(0);
     TableFile file = image.open(symbols);
     LendingPager pager = new LendingPager();

@@ -28,22 +28,46 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   private static final class Bucket {
-    final Rows entries;
+    /** A column each, so that entries are copied in and out as whole stretches. */
+    final Rows ranks;
+
+    final Rows facts;
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
 
     Bucket(Memory memory) {
-      entries = new Rows(memory, 2);
+      ranks = new Rows(memory, 1);
+      facts = new Rows(memory, 1);
+    }
+
+    int size() {
+      return facts.size();
+    }
+
+    void truncate(int size) {
+      ranks.truncate(size);
+      facts.truncate(size);
+    }
+
+    /** Reads entries that may have been forgotten. */
+    void read(int first, int count, long[][] columns) {
+      int size = size();
+      ranks.extend(first + count - size);
+      facts.extend(first + count - size);
+      ranks.read(0, first, count, columns[RANK]);
+      facts.read(0, first, count, columns[FACT]);
+      truncate(size);
     }
 
     void add(long[][] columns, int count) {
-      entries.append(columns, count);
-      long[] ranks = columns[RANK];
+      long[] added = columns[RANK];
+      ranks.append(new long[][] {added}, count);
+      facts.append(new long[][] {columns[FACT]}, count);
       long low = least;
       long high = greatest;
       for (int i = 0; i < count; i++) {
-        low = Math.min(low, ranks[i]);
-        high = Math.max(high, ranks[i]);
+        low = Math.min(low, added[i]);
+        high = Math.max(high, added[i]);
       }
       least = low;
       greatest = high;
@@ -51,8 +75,8 @@ final class BestFirstQueue implements AutoCloseable {
 
     /** Forgets the entries, which can still be read until as many have been added again. */
     int reset() {
-      int size = entries.size();
-      entries.truncate(0);
+      int size = size();
+      truncate(0);
       least = Long.MAX_VALUE;
       greatest = Long.MIN_VALUE;
       return size;
@@ -161,9 +185,7 @@ final class BestFirstQueue implements AutoCloseable {
   private void drain(Bucket bucket, IntConsumer piece) {
     for (int first = 0, end = bucket.reset(), count; first < end; first += count) {
       count = Math.min(incoming[RANK].length, end - first);
-      int refilled = bucket.entries.extend(end - bucket.entries.size());
-      bucket.entries.read(first, count, incoming);
-      bucket.entries.truncate(refilled);
+      bucket.read(first, count, incoming);
       piece.accept(count);
     }
   }
@@ -183,7 +205,7 @@ final class BestFirstQueue implements AutoCloseable {
     settle();
     dropEmptyBuckets();
     while (needsSplitting(buckets[best], among)) {
-      split(sampledPivot(buckets[best].entries));
+      split(sampledPivot(buckets[best].ranks));
     }
     while (buckets[best].least <= horizon && buckets[best].greatest > horizon) {
       split(horizon);
@@ -191,11 +213,10 @@ final class BestFirstQueue implements AutoCloseable {
     if (buckets[best].least > horizon) {
       return 0;
     }
-    Rows entries = buckets[best].entries;
-    int count = Math.min(limit, entries.size());
-    int first = entries.size() - count;
-    entries.read(FACT, first, count, facts);
-    entries.truncate(first);
+    int count = Math.min(limit, buckets[best].size());
+    int first = buckets[best].size() - count;
+    buckets[best].facts.read(0, first, count, facts);
+    buckets[best].truncate(first);
     if (first == 0) {
       buckets[best].reset();
     }
@@ -209,7 +230,7 @@ final class BestFirstQueue implements AutoCloseable {
     for (int i = 0; i <= best; i++) {
       Bucket bucket = buckets[i];
       drain(bucket, count -> bucket.add(incoming, keepFresh(staleness, count)));
-      size += bucket.entries.size();
+      size += bucket.size();
     }
   }
 
@@ -225,11 +246,11 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   private static boolean needsSplitting(Bucket bucket, int limit) {
-    return bucket.entries.size() > Math.max(limit, SMALL_BUCKET) && bucket.least < bucket.greatest;
+    return bucket.size() > Math.max(limit, SMALL_BUCKET) && bucket.least < bucket.greatest;
   }
 
   private void dropEmptyBuckets() {
-    while (best > 0 && buckets[best].entries.size() == 0) {
+    while (best > 0 && buckets[best].size() == 0) {
       buckets[best--].reset();
     }
   }
@@ -264,13 +285,13 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   private int pairSize(int worse) {
-    return buckets[worse].entries.size() + buckets[worse + 1].entries.size();
+    return buckets[worse].size() + buckets[worse + 1].size();
   }
 
-  private static long sampledPivot(Rows entries) {
+  private static long sampledPivot(Rows ranks) {
     long[] sample = new long[7];
     for (int i = 0; i < sample.length; i++) {
-      sample[i] = entries.get((int) (entries.size() * (2L * i + 1) / (2L * sample.length)), RANK);
+      sample[i] = ranks.get((int) (ranks.size() * (2L * i + 1) / (2L * sample.length)), 0);
     }
     Arrays.sort(sample);
     return sample[2];
@@ -281,7 +302,8 @@ final class BestFirstQueue implements AutoCloseable {
   public void close() {
     for (int i = 0; i < MAX_BUCKETS && buckets[i] != null; i++) {
       buckets[i].reset();
-      buckets[i].entries.close();
+      buckets[i].ranks.close();
+      buckets[i].facts.close();
     }
     best = 0;
     size = 0;

@@ -1,10 +1,13 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 
 /** A bit for each fact that has changed since the backup was last sent it. */
 final class DirtyBitmap implements AutoCloseable {
+  private static final int WORDS_PER_READ = 128;
+
   private final NativeArray bits;
   private boolean any;
   private int next;
@@ -36,6 +39,11 @@ final class DirtyBitmap implements AutoCloseable {
     any = true;
   }
 
+  void mark(int[] facts, int count) {
+    bits.setBits(facts, count);
+    any |= count > 0;
+  }
+
   /** Marks exactly those facts of a range for which there is a 0. It starts at a multiple of 64. */
   void markUnless(int from, int count, long[] onesAndZeros) {
     bits.reserve(Math.ceilDiv(from + count, Long.SIZE));
@@ -65,20 +73,32 @@ final class DirtyBitmap implements AutoCloseable {
 
   /** Clears and gives the pass's next marked facts; none once it is over. */
   int take(int[] facts) {
+    long[] words = new long[Math.min(WORDS_PER_READ, facts.length)];
+    int[] marked = new int[words.length];
     int count = 0;
     while (next < end && count < facts.length) {
-      int index = next >>> 6;
-      long word = bits.get(index);
-      long ahead = word & -1L << next;
-      long kept = word ^ ahead;
-      for (; ahead != 0 && count < facts.length; ahead &= ahead - 1) {
-        facts[count++] = index << 6 | Long.numberOfTrailingZeros(ahead);
+      int first = next >>> 6;
+      int read = Math.min(words.length, Math.ceilDiv(end, Long.SIZE) - first);
+      bits.read(first, read, words, 0);
+      words[0] &= -1L << next;
+      int listed = SelectionVectors.nonZero(words, read, marked);
+      for (int i = 0; i < listed && count < facts.length; i++) {
+        count = takeFrom(first + marked[i], words[marked[i]], facts, count);
       }
-      if (word != (kept | ahead)) {
-        bits.set(index, kept | ahead);
-      }
-      next = ahead == 0 ? (next | 63) + 1 : facts[count - 1] + 1;
+      next = count < facts.length ? (first + read) << 6 : facts[count - 1] + 1;
     }
+    return count;
+  }
+
+  /** Clears and appends as many of these bits of a word as there is room for, and at least one. */
+  private int takeFrom(int index, long wanted, int[] facts, int start) {
+    int count = start;
+    long left = wanted;
+    do {
+      facts[count++] = index << 6 | Long.numberOfTrailingZeros(left);
+      left &= left - 1;
+    } while (left != 0 && count < facts.length);
+    bits.set(index, bits.get(index) ^ wanted ^ left);
     return count;
   }
 

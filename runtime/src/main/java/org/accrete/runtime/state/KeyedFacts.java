@@ -94,6 +94,9 @@ final class KeyedFacts implements AutoCloseable {
   int addIndexed(int[] facts, int count, int start) {
     makeRoom(count);
     prefetch(facts, count);
+    if (tracksChanges && slots.isDense()) {
+      dirtySlots.prefetch(groupsOrZero(facts, count), count);
+    }
     return slots.addAll(facts, count, scratch.chosen, start, scratch.located) - start;
   }
 
@@ -256,11 +259,7 @@ final class KeyedFacts implements AutoCloseable {
   /** Overlaps the cache misses of these facts' stamps, and of the values that lie beside them. */
   void prefetch(int[] facts, int count) {
     if (indexed > 0) {
-      int[] groups = groupsOrZero(facts, count);
-      slots.prefetch(groups, count);
-      if (tracksChanges && slots.isDense()) {
-        dirtySlots.prefetch(groups, count);
-      }
+      slots.prefetch(groupsOrZero(facts, count), count);
     } else {
       reserveSubset(count);
       for (int i = 0; i < count; i++) {
@@ -374,8 +373,19 @@ final class KeyedFacts implements AutoCloseable {
   }
 
   void changed(int[] facts, int count) {
+    boolean marksTogether = tracksChanges && indexed > 0 && slots.isDense();
+    if (marksTogether) {
+      reserveSubset(count);
+      int listed = 0;
+      for (int i = 0; i < count; i++) {
+        subset[listed] = facts[i];
+        listed += (facts[i] - indexed) >>> 31;
+      }
+      dirtySlots.mark(subset, listed);
+    }
+    int first = tracksChanges && !marksTogether ? 0 : indexed;
     for (int i = 0; i < count; i++) {
-      if (tracksChanges || facts[i] >= indexed) {
+      if (facts[i] >= first) {
         changed(facts[i]);
       }
     }
