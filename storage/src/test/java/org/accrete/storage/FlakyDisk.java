@@ -23,8 +23,9 @@ final class FlakyDisk implements Disk {
   static final int PAGE_BYTES = 4096;
 
   final Set<String> unsynced = new TreeSet<>();
-  final Set<String> uncached = new TreeSet<>();
+  final Set<String> writtenUncached = new TreeSet<>();
   final Path root;
+  boolean cacheIsShort;
   boolean full;
 
   /** As when the pool of a thin volume is full. */
@@ -55,8 +56,14 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
-  public void uncache(String name) {
-    uncached.add(name);
+  public void writeUncached(String name, long position, MemorySegment bytes) throws IOException {
+    writtenUncached.add(name);
+    write(name, position, bytes);
+  }
+
+  @Override
+  public boolean isCacheShort() {
+    return cacheIsShort;
   }
 
   @Override

@@ -63,6 +63,9 @@ final class StorageCluster {
   final Set<NodeId> addressed = new TreeSet<>();
   double loss;
 
+  /** For the nodes that start from now on. */
+  Chunking chunking = new Chunking(CHUNK_BYTES);
+
   private final Map<Part, byte[]> contents = new HashMap<>();
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::serial));
@@ -347,8 +350,7 @@ final class StorageCluster {
           this,
           disk,
           new NativeMemory(),
-          new StorageTuning(
-              new Chunking(CHUNK_BYTES), StorageTuning.DEFAULT.scrubAfterSeconds(), MOST_SEARCHES),
+          new StorageTuning(chunking, StorageTuning.DEFAULT.scrubAfterSeconds(), MOST_SEARCHES),
           RunLimits.DEFAULT);
     }
 

@@ -14,6 +14,16 @@ public interface Disk {
   /** Creates the file and its folder if need be. Bytes that were skipped read as zeros. */
   void write(String name, long position, MemorySegment bytes) throws IOException;
 
+  /** As {@link #write}, but past the system's cache where it can. It still needs a sync. */
+  default void writeUncached(String name, long position, MemorySegment bytes) throws IOException {
+    write(name, position, bytes);
+  }
+
+  /** Whether this node's files will soon be too many for the system's cache. */
+  default boolean isCacheShort() {
+    return false;
+  }
+
   /** Makes the file's name and contents survive a power cut. */
   void sync(String name) throws IOException;
 
@@ -37,9 +47,6 @@ public interface Disk {
    * reachable, even if the file is deleted.
    */
   MemorySegment map(String name) throws IOException;
-
-  /** A hint that nobody will read the synced file soon, so that others may have its cache. */
-  default void uncache(String name) {}
 
   long size(String name) throws IOException;
 

@@ -54,6 +54,18 @@ public final class MeteredDisk implements Disk {
   }
 
   @Override
+  public void writeUncached(String name, long position, MemorySegment bytes) throws IOException {
+    try (var _ = begin(bytes.byteSize())) {
+      disk.writeUncached(name, position, bytes);
+    }
+  }
+
+  @Override
+  public boolean isCacheShort() {
+    return disk.isCacheShort();
+  }
+
+  @Override
   public void sync(String name) throws IOException {
     try (var _ = begin(Math.max(LEAST_SYNC_BYTES, disk.knownSize(name)))) {
       disk.sync(name);
@@ -87,11 +99,6 @@ public final class MeteredDisk implements Disk {
     try (var _ = begin(0)) {
       return disk.map(name);
     }
-  }
-
-  @Override
-  public void uncache(String name) {
-    disk.uncache(name);
   }
 
   @Override

@@ -6,7 +6,6 @@ import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
-import org.accrete.storage.files.SpareCopies;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
@@ -25,7 +24,6 @@ record FetchContext(
     PartMerger merger,
     LostParts lost,
     OwnSlowness slowness,
-    SpareCopies spares,
     Consumer<Part> wantRun,
     Predicate<Part> isStuck) {
   /** Mapping a part this small costs less than making the next stage ask for it twice. */
@@ -34,7 +32,6 @@ record FetchContext(
   void install(Part part, Protection given) {
     local.install(part, given);
     lost.remove(part);
-    spares.fetched(part, given);
     if (TemporaryRuns.contains(part)
         || (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES)) {
       local.map(part);

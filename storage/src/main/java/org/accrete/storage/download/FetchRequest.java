@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.accrete.core.env.NodeId;
@@ -16,6 +17,8 @@ import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.files.StreamedDraft;
+import org.accrete.storage.files.StreamedDraft.Reading;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
@@ -46,6 +49,12 @@ final class FetchRequest implements DownloadSink {
 
   /** Whether it is only for a cold replica's or a stand-in's copy. Read by disk calls. */
   volatile boolean canWait;
+
+  /** Read by disk calls. */
+  private volatile Reading reading = Reading.SOON;
+
+  /** For disk calls, which never overlap. */
+  private volatile Optional<StreamedDraft> stream = Optional.empty();
 
   final Set<NodeId> offerers = new LinkedHashSet<>();
   Priority priority = Priority.REPAIR;
@@ -132,6 +141,10 @@ final class FetchRequest implements DownloadSink {
   void startOrContinue() {
     canWait =
         !isNeeded && (view.keepsCold(part) || (priority == Priority.OFFERED && !view.keeps(part)));
+    reading =
+        priority == Priority.DEMANDED || view.owns(view.partitionOf(part))
+            ? Reading.SOON
+            : canWait ? Reading.UNLIKELY : Reading.PERHAPS;
     if (download != null) {
       download.setPriority(priority);
     }
@@ -183,6 +196,7 @@ final class FetchRequest implements DownloadSink {
 
   @Override
   public boolean mend() throws IOException {
+    stream = Optional.empty();
     return files.mend(part);
   }
 
@@ -191,12 +205,25 @@ final class FetchRequest implements DownloadSink {
     if (canWait) {
       files.requireRoomToSpare(part, position);
     }
-    files.write(part, position, bytes);
+    if (position == 0) {
+      stream = files.stream(part, protection, io.chunking(), reading);
+    }
+    Optional<StreamedDraft> draft = stream;
+    if (draft.isPresent()) {
+      draft.get().write(position, bytes);
+    } else {
+      files.write(part, position, bytes);
+    }
   }
 
   @Override
   public void seal() throws IOException {
-    files.finish(part, protection);
+    Optional<StreamedDraft> draft = stream;
+    if (draft.isPresent()) {
+      draft.get().finish();
+    } else {
+      files.finish(part, protection);
+    }
   }
 
   @Override
@@ -204,11 +231,16 @@ final class FetchRequest implements DownloadSink {
     download = null;
     failure = null;
     context.install(part, protection);
+    if (stream.filter(StreamedDraft::isUncached).isPresent()) {
+      local.markUncached(part);
+    }
+    stream = Optional.empty();
   }
 
   @Override
   public void failed(IOException cause) {
     download = null;
+    stream = Optional.empty();
     local.abandon(part);
     if (!expired) {
       String reason = String.valueOf(cause.getMessage());

@@ -17,7 +17,6 @@ import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
-import org.accrete.storage.files.SpareCopies;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
@@ -76,7 +75,6 @@ public final class PartFetcher {
             merger,
             lost,
             slowness,
-            new SpareCopies(io, view, files, local),
             wantedRuns::add,
             this::isStuck);
   }
@@ -236,7 +234,6 @@ public final class PartFetcher {
 
   public void advance() {
     endSurplusSearches();
-    context.spares().advance();
     requests.values().removeIf(FetchRequest::advance);
     standIns.retainPresentOr(requests.keySet());
     List.copyOf(wantedRuns).forEach(run -> renew(run, Priority.DEMANDED).startOrContinue());

@@ -43,9 +43,14 @@ public final class DiskMonitor {
 
   /** Writes to the disk, and takes note if it refuses. Safe for any thread. */
   public void write(String name, long position, MemorySegment bytes) throws IOException {
+    write(disk::write, name, position, bytes);
+  }
+
+  private void write(PartFiles.Access writer, String name, long position, MemorySegment bytes)
+      throws IOException {
     long freeBefore = freeBytes();
     try {
-      disk.write(name, position, bytes);
+      writer.at(name, position, bytes);
     } catch (IOException e) {
       note(String.valueOf(e.getMessage()), Math.min(freeBefore, freeBytes()) > bytes.byteSize());
       throw e;
@@ -97,8 +102,17 @@ public final class DiskMonitor {
 
   /** As {@link #write}, for what a query or a load cannot do without. */
   public void writePart(String name, long position, MemorySegment bytes) throws IOException {
+    writePart(disk::write, name, position, bytes);
+  }
+
+  void writePartUncached(String name, long position, MemorySegment bytes) throws IOException {
+    writePart(disk::writeUncached, name, position, bytes);
+  }
+
+  private void writePart(PartFiles.Access writer, String name, long position, MemorySegment bytes)
+      throws IOException {
     try {
-      write(name, position, bytes);
+      write(writer, name, position, bytes);
     } catch (IOException e) {
       latestOfAPart = latest;
       throw e;

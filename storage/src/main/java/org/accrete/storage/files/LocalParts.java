@@ -58,6 +58,7 @@ public final class LocalParts {
     State state;
     boolean synced;
     boolean checking;
+    boolean uncached;
     final long sinceNanos;
     long recheckNanos;
 
@@ -211,6 +212,16 @@ public final class LocalParts {
     Copy copy = new Copy(State.VERIFIED, io.nanos());
     copy.synced = given != Protection.NONE;
     copies.put(part, copy);
+  }
+
+  /** The installed file was written past the page cache, and peers should read it likewise. */
+  public void markUncached(Part part) {
+    requireNonNull(copies.get(part)).uncached = true;
+  }
+
+  public boolean isUncached(Part part) {
+    Copy copy = copies.get(part);
+    return copy != null && copy.uncached && !mappings.containsKey(part);
   }
 
   /** Lets readers use a mapping of the installed file, which had this revision. */

@@ -30,23 +30,47 @@ final class ParityFile {
 
   /** Says false, and leaves the file unfinished, if what it read was not the part. */
   static boolean write(Part part, Input contents, BlockMender.Output output) throws IOException {
-    CRC32C ofPart = new CRC32C();
-    CRC32C own = new CRC32C();
-    byte[] stripe = new byte[length(part, 0)];
+    Writer writer = new Writer(part, output);
     for (long at = 0; at < part.bytes(); at += STRIPE_BYTES) {
+      writer.addStripe(contents);
+    }
+    return writer.finish();
+  }
+
+  /** Writes the file stripe by stripe, for a part that is itself still being written. */
+  static final class Writer {
+    private final Part part;
+    private final BlockMender.Output output;
+    private final CRC32C ofPart = new CRC32C();
+    private final CRC32C own = new CRC32C();
+    private final byte[] stripe;
+    private long at;
+
+    Writer(Part part, BlockMender.Output output) {
+      this.part = part;
+      this.output = output;
+      stripe = new byte[length(part, 0)];
+    }
+
+    void addStripe(Input contents) throws IOException {
       int length = length(part, at);
       contents.read(at, MemorySegment.ofArray(stripe).asSlice(0, length));
       ofPart.update(stripe, 0, length);
       byte[] encoded = ParityStripe.encode(stripe, length);
       own.update(encoded);
       output.write(offset(at), MemorySegment.ofArray(encoded));
+      at += length;
     }
-    if ((int) ofPart.getValue() != part.checksum()) {
-      return false;
+
+    /** Says false, and leaves the file unfinished, if the stripes were not the part. */
+    boolean finish() throws IOException {
+      if (at != part.bytes() || (int) ofPart.getValue() != part.checksum()) {
+        return false;
+      }
+      byte[] end = ByteBuffer.allocate(Integer.BYTES).putInt((int) own.getValue()).array();
+      output.write(bytes(part) - end.length, MemorySegment.ofArray(end));
+      return true;
     }
-    byte[] end = ByteBuffer.allocate(Integer.BYTES).putInt((int) own.getValue()).array();
-    output.write(bytes(part) - end.length, MemorySegment.ofArray(end));
-    return true;
   }
 
   static boolean isSound(Part part, Input parity) throws IOException {

@@ -39,7 +39,7 @@ public final class PartFiles {
   private static final int SECTOR_BYTES = 4096;
 
   /** A read or a write. */
-  private interface Access {
+  interface Access {
     void at(String name, long position, MemorySegment bytes) throws IOException;
   }
 
@@ -145,13 +145,34 @@ public final class PartFiles {
    * waits for that of its parity, which is made again after a power cut.
    */
   public void finish(Part part, Protection protection) throws IOException {
+    if (protection == Protection.FSYNC_AND_PARITY) {
+      expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
+    }
+    install(part, protection);
+  }
+
+  /**
+   * Begins a draft that will be written in whole chunks, unless the part is small or needs no
+   * parity. It keeps out of the page cache as far as {@code reading} allows.
+   */
+  public Optional<StreamedDraft> stream(
+      Part part, Protection protection, Chunking chunking, StreamedDraft.Reading reading)
+      throws IOException {
+    if (protection != Protection.FSYNC_AND_PARITY || !StreamedDraft.suits(part, chunking)) {
+      return Optional.empty();
+    }
+    deleteDraft(part);
+    return Optional.of(new StreamedDraft(this, monitor, part, reading.staysOutOfCache(disk)));
+  }
+
+  /** As {@link #finish}, for a draft that has any parity that it needs. */
+  void install(Part part, Protection protection) throws IOException {
     // The files that these replace may be all that a power cut would leave of the part.
     boolean replaces = revision(part) != UNKNOWN_REVISION;
     if (replaces) {
       monitor.sync(draft(part));
     }
     if (protection == Protection.FSYNC_AND_PARITY) {
-      expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
       if (replaces) {
         monitor.sync(parityOf(draft(part)));
       }
@@ -252,6 +273,10 @@ public final class PartFiles {
     }
   }
 
+  long draftBytes(Part part) throws IOException {
+    return disk.size(draft(part));
+  }
+
   void deleteDraft(Part part) throws IOException {
     monitor.delete(draft(part));
     monitor.delete(parityOf(draft(part)));
@@ -265,8 +290,8 @@ public final class PartFiles {
     disk.read(name(part), position, into);
   }
 
-  void uncache(Part part) {
-    disk.uncache(name(part));
+  public void readUncached(Part part, long position, MemorySegment into) throws IOException {
+    disk.readUncached(name(part), position, into);
   }
 
   void delete(Part part) throws IOException {
@@ -319,7 +344,7 @@ public final class PartFiles {
     return (int) checksum.getValue() == part.checksum();
   }
 
-  private static void expect(boolean matches) throws Damaged {
+  static void expect(boolean matches) throws Damaged {
     if (!matches) {
       throw new Damaged("it does not match its length and checksum");
     }
@@ -333,7 +358,7 @@ public final class PartFiles {
     return PARITY_FOLDER + name.substring(FOLDER.length());
   }
 
-  private static String draft(Part part) {
+  static String draft(Part part) {
     return name(part) + DRAFT;
   }
 

@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 
 /** Reads with {@code O_DIRECT}, which neither uses the page cache nor disturbs it. */
 public final class DirectReads {
-  private static final OpenOption DIRECT = directOption();
+  static final OpenOption DIRECT = directOption();
 
   private final long alignment;
 

@@ -54,6 +54,7 @@ public final class FileDisk implements Disk {
   private final LongSupplier limitBytes;
   private final Unmapper unmapper;
   private final DirectReads directReads;
+  private final DirectWrites directWrites;
   private final Map<String, Long> sizes = new ConcurrentHashMap<>();
 
   /** The sum of those sizes, and of the spill file's blocks. */
@@ -92,6 +93,7 @@ public final class FileDisk implements Disk {
     this.reserveBytes = reserveOf(volume.getTotalSpace());
     this.limitBytes = limitBytes;
     directReads = new DirectReads(volume.getBlockSize());
+    directWrites = new DirectWrites(volume.getBlockSize());
     unmapper = new Unmapper(Math.min(limitBytes.getAsLong(), volume.getTotalSpace()));
     try (Stream<Path> files = Files.walk(this.root, 2)) {
       files
@@ -107,11 +109,27 @@ public final class FileDisk implements Disk {
 
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
+    write(name, position, bytes, false);
+  }
+
+  @Override
+  public void writeUncached(String name, long position, MemorySegment bytes) throws IOException {
+    write(name, position, bytes, true);
+  }
+
+  @Override
+  public boolean isCacheShort() {
+    return usedBytes() > KernelMemoryStats.availableBytes() / 2;
+  }
+
+  private void write(String name, long position, MemorySegment bytes, boolean uncached)
+      throws IOException {
     Claim room = claim(bytes.byteSize(), () -> grewTo(name, position + bytes.byteSize()));
     int sliceBytes = bytes.isNative() ? NATIVE_SLICE_BYTES : HEAP_SLICE_BYTES;
     try (room;
         FileChannel file = create(name)) {
-      for (long done = 0; done < bytes.byteSize(); ) {
+      long done = uncached ? directWrites.write(path(name), position, bytes) : 0;
+      while (done < bytes.byteSize()) {
         MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
         done += file.write(slice.asByteBuffer(), position + done);
       }
@@ -195,14 +213,6 @@ public final class FileDisk implements Disk {
       Libc.adviseHugePages(mapping.address(), mapping.byteSize());
       unmapper.mapped(name, mapping);
       return mapping;
-    }
-  }
-
-  /** While all of the node's files would fit in the cache, nothing needs to leave it. */
-  @Override
-  public void uncache(String name) {
-    if (usedBytes() > KernelMemoryStats.availableBytes()) {
-      Libc.uncache(path(name));
     }
   }
 

@@ -42,8 +42,6 @@ final class Libc {
   private static final int ADVISE_NEEDED = 3;
   private static final int ADVISE_HUGE_PAGES = 14;
 
-  private static final int FILE_NOT_NEEDED = 4;
-
   private static final int OPEN_READ_WRITE = 0x2;
   private static final int PUNCH_HOLE = 0x3;
   private static final long MAP_FAILED = -1;
@@ -57,13 +55,10 @@ final class Libc {
   private static final MethodHandle MADVISE =
       link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle OPEN = link("open", JAVA_INT, JAVA_LONG, JAVA_INT);
-  private static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
   private static final MethodHandle STRERROR = link("strerror", JAVA_LONG, JAVA_INT);
   private static final MethodHandle STRLEN = link("strlen", JAVA_LONG, JAVA_LONG);
   private static final @Nullable MethodHandle FALLOCATE =
       LINUX ? link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG) : null;
-  private static final @Nullable MethodHandle FADVISE =
-      LINUX ? link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT) : null;
 
   static final long PAGE_BYTES = call(() -> (int) link("getpagesize", JAVA_INT).invokeExact());
 
@@ -131,16 +126,6 @@ final class Libc {
     MethodHandle fallocate = FALLOCATE;
     if (fallocate != null) {
       call(() -> (int) fallocate.invokeExact(descriptor, PUNCH_HOLE, offset, bytes));
-    }
-  }
-
-  /** Drops a file's clean pages from the system's cache, if it can. */
-  static void uncache(Path file) {
-    MethodHandle fadvise = FADVISE;
-    int descriptor = fadvise == null ? -1 : open(file);
-    if (fadvise != null && descriptor >= 0) {
-      call(() -> (int) fadvise.invokeExact(descriptor, 0L, 0L, FILE_NOT_NEEDED));
-      call(() -> (int) CLOSE.invokeExact(descriptor));
     }
   }
 

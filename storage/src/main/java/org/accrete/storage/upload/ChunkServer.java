@@ -93,7 +93,9 @@ public final class ChunkServer {
         return;
       }
     }
-    if (local.has(part)) {
+    if (local.has(part) && local.isUncached(part)) {
+      send(request, into -> files.readUncached(part, start, into), () -> {});
+    } else if (local.has(part)) {
       send(request, into -> files.read(part, start, into), () -> {});
     } else if (local.isUnusable(part)) {
       send(request, into -> files.salvage(part, start, into), () -> {});

@@ -3,10 +3,8 @@ package org.accrete.storage.local;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -15,7 +13,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,17 +34,17 @@ class FileDiskTest {
   }
 
   @Test
-  void aFileLeavesTheCacheOnlyIfThatIsShort() throws IOException {
+  void anUncachedWriteMayHaveAnyLengthAndPosition() throws IOException {
     FileDisk disk = new FileDisk(folder);
-    disk.write("parts/a", 0, MemorySegment.ofArray(new byte[1024 * BLOCK]));
-    disk.sync("parts/a");
-    MemorySegment mapped = disk.map("parts/a");
-    disk.uncache("parts/a");
-    assertTrue(mapped.isLoaded());
-    assumeTrue(Set.of("ext4", "xfs").contains(Files.getFileStore(folder).type()));
-    disk.spilled(KernelMemoryStats.availableBytes() * 4);
-    disk.uncache("parts/a");
-    assertFalse(mapped.isLoaded());
+    byte[] bytes = new byte[70 * BLOCK + 100];
+    new Random(1).nextBytes(bytes);
+    MemorySegment whole = MemorySegment.ofArray(bytes);
+    int[] ends = {0, 64 * BLOCK, 66 * BLOCK + 7, 69 * BLOCK, bytes.length};
+    for (int i = 1; i < ends.length; i++) {
+      disk.writeUncached("parts/a", ends[i - 1], whole.asSlice(ends[i - 1], ends[i] - ends[i - 1]));
+    }
+    assertArrayEquals(bytes, Files.readAllBytes(folder.resolve("parts/a")));
+    assertEquals(bytes.length, disk.usedBytes());
   }
 
   @Test
