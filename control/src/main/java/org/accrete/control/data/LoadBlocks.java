@@ -1,5 +1,7 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -238,10 +240,13 @@ final class LoadBlocks {
         .withSampleOf(Statistics.STAGE_SAMPLE_BYTES / relations.size());
   }
 
+  /** A closed table lists its blocks in the order of their numbers. */
   private Optional<Part> closedPart(long table, int block) {
-    return state.hasTable(table)
-        ? state.parts(table).stream().filter(part -> part.ordinal() == block).findAny()
-        : Optional.empty();
+    List<Part> parts = state.hasTable(table) ? state.parts(table) : List.of();
+    int at =
+        Collections.binarySearch(
+            parts, new Part(table, 0, block, 0, 0, 0), Comparator.comparingInt(Part::ordinal));
+    return at < 0 ? Optional.empty() : Optional.of(parts.get(at));
   }
 
   /** A closed load has forgotten its empty blocks, and a late copy of one changes nothing. */

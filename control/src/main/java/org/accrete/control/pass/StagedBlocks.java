@@ -25,12 +25,21 @@ import org.accrete.core.table.Part;
  * <p>Every maker needs every holder, so one that is down or lags holds them all up. Its blocks are
  * wanted again once they have been waited for as long as making them would take. That wait at most
  * doubles the cost of a real loss, and spares a short pause the remedy.
+ *
+ * <p>As a large pass begins, many nodes lag for a moment. So a live one is first given a share of
+ * the whole staging's time. The verdict then stands until the client has had time to act on it.
  */
 public final class StagedBlocks {
   /** About what one worker reads and stages. */
   private static final double ROWS_PER_MILLI = 3_000;
 
   private static final long MOST_PATIENCE_MILLIS = 5_000;
+
+  /** Of the time that it takes to make all blocks. */
+  private static final double LAGGING_PATIENCE_SHARE = 0.125;
+
+  private static final double VERDICT_SHARE = 0.5;
+  private static final long LONGEST_VERDICT_MILLIS = 15_000;
 
   /** If more nodes lag, the whole cluster is slow, and more work would not help it. */
   private static final int MOST_LAGGING_DIVISOR = 4;
@@ -54,6 +63,9 @@ public final class StagedBlocks {
 
   /** By table, since when each node has been down or has lagged. */
   private final Map<Long, Map<NodeId, Long>> troubledSince = new HashMap<>();
+
+  /** By table, until when the blocks of each node that has lagged stay wanted. */
+  private final Map<Long, Map<NodeId, Long>> givenUpUntil = new HashMap<>();
 
   private final Map<Long, Wanted> wanted = new HashMap<>();
 
@@ -130,17 +142,26 @@ public final class StagedBlocks {
         lagging.size() <= Math.max(1, state.view().live().size() / MOST_LAGGING_DIVISOR);
     Map<NodeId, Long> before = troubledSince.getOrDefault(table, Map.of());
     Map<NodeId, Long> troubled = new HashMap<>();
-    Set<NodeId> givenUp = new HashSet<>();
-    double blockMillis = millisToMake(table) / Math.max(1, blocks.size());
+    Map<NodeId, Long> verdicts = givenUpUntil.computeIfAbsent(table, _ -> new HashMap<>());
+    verdicts.values().removeIf(until -> until <= workingState.millis());
+    Set<NodeId> givenUp = new HashSet<>(verdicts.keySet());
+    double allMillis = millisToMake(table);
+    double blockMillis = allMillis / Math.max(1, blocks.size());
+    long verdictMillis = Math.min(LONGEST_VERDICT_MILLIS, (long) (VERDICT_SHARE * allMillis));
     long heldFirst = 0;
     for (HeldBlocks held : all) {
       heldFirst += held.blocks().size();
-      if (!state.view().isLive(held.node()) || (areFew && lagging.contains(held.node()))) {
+      boolean isLive = state.view().isLive(held.node());
+      if (!isLive || (areFew && lagging.contains(held.node()))) {
         long since = before.getOrDefault(held.node(), workingState.millis());
         troubled.put(held.node(), since);
-        double patience = blockMillis * (held.blocks().size() + held.remade().size());
+        double patience =
+            Math.max(
+                blockMillis * (held.blocks().size() + held.remade().size()),
+                isLive ? LAGGING_PATIENCE_SHARE * allMillis : 0);
         if (workingState.millis() - since >= Math.min(MOST_PATIENCE_MILLIS, (long) patience)) {
           givenUp.add(held.node());
+          verdicts.put(held.node(), workingState.millis() + (isLive ? verdictMillis : 0));
         }
       }
     }
@@ -174,6 +195,7 @@ public final class StagedBlocks {
   public void forget(long table) {
     state.all(HeldBlocks.class, table).forEach(workingState::remove);
     troubledSince.remove(table);
+    givenUpUntil.remove(table);
     wanted.remove(table);
   }
 }

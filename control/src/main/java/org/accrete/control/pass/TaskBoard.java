@@ -31,6 +31,11 @@ final class TaskBoard {
   /** An attempt is slow if it would take so many times as long as the usual one. */
   private static final double SLOW_FACTOR = 2.5;
 
+  /** A long task's time varies less by chance, so a smaller factor shows that its node is slow. */
+  private static final double LAGGING_FACTOR = 1.6;
+
+  private static final long LONG_TASK_MILLIS = 10_000;
+
   private static final int MAKINGS_REMEMBERED = 64;
 
   /** A node does not try a task again at once. */
@@ -283,10 +288,19 @@ final class TaskBoard {
 
   /** Whether the attempt has run for long enough to show that it is far slower than most. */
   boolean isSlow(Attempt attempt) {
+    return takesOver(SLOW_FACTOR, attempt);
+  }
+
+  /** Whether it is slow, or is a long one that takes over half as long again as most. */
+  boolean lags(Attempt attempt) {
+    return takesOver(usualMakingMillis < LONG_TASK_MILLIS ? SLOW_FACTOR : LAGGING_FACTOR, attempt);
+  }
+
+  private boolean takesOver(double factor, Attempt attempt) {
     return attempt.isMaking()
         && attempt.heardMillis - attempt.beganMillis
             > Math.max(2 * LEAST_OVERDUE_MILLIS, usualMakingMillis / 4)
-        && attempt.makingMillis() > SLOW_FACTOR * usualMakingMillis;
+        && attempt.makingMillis() > factor * usualMakingMillis;
   }
 
   /**
@@ -298,7 +312,7 @@ final class TaskBoard {
       return attempt.heardMillis - attempt.beganMillis >= LEAST_OVERDUE_MILLIS;
     }
     long ageMillis = nowMillis - attempt.stepBeganMillis;
-    return (isSlow(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
+    return (lags(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
         || (finished > 0 && ageMillis > 2 * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));
   }
 

@@ -13,6 +13,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.PassStatus;
 import org.accrete.runtime.port.PassStatus.Step;
@@ -85,10 +86,18 @@ final class TaskDealer {
       return attempt != null
           && liveAttempts(board, partition, nowMillis)
               .anyMatch(other -> other.beganMillis > attempt.beganMillis);
-    } else if (attempt == null || !board.isSlow(attempt) || board.moved.get(partition)) {
+    } else if (attempt == null || board.moved.get(partition)) {
       return false;
     }
-    slowAtMillis.put(node, nowMillis);
+    // A small cluster cannot do without a node that is only somewhat slow.
+    if (ClusterSize.isSmall(state.view().live().size())
+        ? board.isSlow(attempt)
+        : board.lags(attempt)) {
+      slowAtMillis.put(node, nowMillis);
+    }
+    if (!board.isSlow(attempt)) {
+      return false;
+    }
     board.moved.set(
         partition,
         status.done() <= MOST_DONE_WHEN_MOVED

@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -17,9 +18,11 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.HeldBlocks;
 import org.accrete.control.state.LoadHistory;
+import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.PassEntry;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.time.Phase;
 import org.accrete.runtime.port.PassStatus;
@@ -115,12 +118,7 @@ class LoadWatchingTest {
     cluster.putBlock(load, 0, 10);
     var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
     NodeId holder = cluster.state().all(HeldBlocks.class).getFirst().node();
-    for (int report = 0; report < 12; report++) {
-      int node = 1 + report % 3;
-      var pulling = new PassStatus.Attempt(task(node), PassStatus.Step.PULLING, 0, Set.of(holder));
-      cluster.reportPasses(
-          Members.id(node), new PassStatus(List.of(pulling), List.of(), List.of(), List.of()));
-    }
+    complain(Set.of(holder), 4);
     assertEquals(0, status(load).remadeBlocks());
     cluster.putBlock(load, 0, 10);
     cluster.clusters = true;
@@ -130,6 +128,49 @@ class LoadWatchingTest {
         List.of("node " + holder + " lagged, so its blocks were asked for again"),
         status(load).recoveries().stream().map(LoadRecovery::cause).toList());
     assertEquals(1, status(load).remadeBlocks());
+  }
+
+  @Test
+  void aLargeLoadAsksForALaggingNodesBlocksOnlyAfterAWhileAndThenKeepsAsking() {
+    cluster.clusters = false;
+    long load = cluster.beginStagedLoad("sky");
+    int workers =
+        cluster.state().view().live().stream().mapToInt(each -> each.identity().workers()).sum();
+    // All take 16 s to make, so the patience is 2 s and the verdict stands for 8.
+    long rows = 3_000L * workers * 250;
+    for (int block = 0; block < 64; block++) {
+      var placement = assertInstanceOf(LeaderReply.BlockPlacement.class, place(load, block, rows));
+      Part part = new Part(load, placement.partition(), block, rows, 100, 0);
+      List<NodeId> holder = List.of(Members.id(block == 7 ? 0 : 1));
+      cluster.record(load, new LoadedBlock(part, Statistics.counted(rows), holder), placement);
+    }
+    var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 64));
+
+    complain(Set.of(Members.id(0)), 8);
+    assertInstanceOf(LeaderReply.Done.class, place(load, 7, rows));
+    complain(Set.of(Members.id(0)), 8);
+    complain(Set.of(), 20);
+    assertInstanceOf(LeaderReply.BlockPlacement.class, place(load, 7, rows));
+    assertInstanceOf(LeaderReply.Done.class, place(load, 8, rows));
+    complain(Set.of(), 40);
+    assertInstanceOf(LeaderReply.Done.class, place(load, 7, rows));
+  }
+
+  private LeaderReply place(long load, int block, long rows) {
+    return cluster.ask(
+        new LeaderRequest.PlaceBlock(
+            ADA, load, cluster.loaded.relation(), block, cluster.loaded.types(), rows),
+        LeaderReply.class);
+  }
+
+  /** Three makers report so many times each, which takes 150 ms a time. */
+  private void complain(Set<NodeId> late, int times) {
+    for (int report = 0; report < 3 * times; report++) {
+      int node = 1 + report % 3;
+      var pulling = new PassStatus.Attempt(task(node), PassStatus.Step.PULLING, 0, late);
+      cluster.reportPasses(
+          Members.id(node), new PassStatus(List.of(pulling), List.of(), List.of(), List.of()));
+    }
   }
 
   @Test
