@@ -207,7 +207,7 @@ final class LogicalPlan {
     inputs().values().forEach(worklist::give);
     LogicalProgram program = program();
     StratumRegistrar.enter(program, worklist);
-    TopologicalRecursion.in(program, context.observedRows()).forEach(each -> each.enter(worklist));
+    SecondAttempt.in(program, context.observedRows()).forEach(each -> each.enter(worklist));
     for (KeyOrder order : lowered.orders()) {
       OrderedRecursion recursion = new OrderedRecursion(order, statistics(), worklist);
       recursion.enter(program);

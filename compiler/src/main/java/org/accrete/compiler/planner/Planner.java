@@ -132,11 +132,14 @@ public final class Planner {
     Worklist worklist = save.map(SavePlanner::worklist).orElseGet(plan::worklist);
     var _ = goal(plan, worklist, save).getAsBoolean();
     // A refresh derives deltas, whose stores only have the names of the program's relations.
+    List<SecondAttempt> attempts =
+        save.filter(SavePlanner::continues).isPresent()
+            ? List.of()
+            : SecondAttempt.in(plan.program(), observedRows);
     return worklist.isWorthReplanning(observedRows)
-        || (save.filter(SavePlanner::continues).isEmpty()
-            && TopologicalRecursion.in(plan.program(), observedRows).stream()
-                .anyMatch(each ->
-                    each.pays(plan.program(), plan.statisticsWithTombstones(), observedRows)));
+        || (!attempts.isEmpty()
+            && attempts.stream()
+                .allMatch(each -> each.pays(plan.program(), plan.statisticsWithTombstones())));
   }
 
   /** The stages that are left, as they would be if the estimates came true. */

@@ -2,7 +2,6 @@ package org.accrete.compiler.planner;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
@@ -14,7 +13,6 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.SeededKeys;
-import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Countdown;
@@ -33,7 +31,7 @@ import org.accrete.core.plan.Store.Merge;
  * <p>A key that finishes has its final value, since every rule is monotone. If a cycle, a test or
  * an error keeps some keys waiting, the recursion as written goes on from those that finished.
  */
-public final class TopologicalRecursion {
+public final class TopologicalRecursion implements SecondAttempt {
   /** Fewer links are quick to join however often that takes. */
   public static final int FEWEST_LINKS = 1 << 14;
 
@@ -44,13 +42,19 @@ public final class TopologicalRecursion {
   private final Optional<Definition> keys;
   private final List<Clause> seeds;
   private final List<LinkedStep> steps;
+  private final long joins;
 
   private TopologicalRecursion(
-      Definition written, Optional<Definition> keys, List<Clause> seeds, List<LinkedStep> steps) {
+      Definition written,
+      Optional<Definition> keys,
+      List<Clause> seeds,
+      List<LinkedStep> steps,
+      long joins) {
     this.written = written;
     this.keys = keys;
     this.seeds = seeds;
     this.steps = steps;
+    this.joins = joins;
   }
 
   /** The name under which the joins that were wasted on a store are among the observed rows. */
@@ -58,25 +62,9 @@ public final class TopologicalRecursion {
     return "repeated joins of " + store;
   }
 
-  /** Those of the program's recursions that have been seen to waste joins, and can be ordered. */
-  static List<TopologicalRecursion> in(LogicalProgram program, Map<String, Long> observedRows) {
-    return observedRows.isEmpty()
-        ? List.of()
-        : program.strata().stream()
-            .filter(stratum -> observedRows.containsKey(observation(stratum.names().getFirst())))
-            .flatMap(stratum -> of(stratum).stream())
-            .toList();
-  }
-
-  private static String observation(String relation) {
-    return observationOf(StageBuilder.displayName(relation));
-  }
-
-  private static Optional<TopologicalRecursion> of(LogicalProgram.Stratum stratum) {
+  static Optional<SecondAttempt> of(LogicalProgram.Stratum stratum, long joins) {
     Definition written = stratum.definitions().getFirst();
-    if (stratum.definitions().size() > 1
-        || !stratum.isPlain()
-        || (written.merge() != Merge.MIN && written.merge() != Merge.MAX)
+    if ((written.merge() != Merge.MIN && written.merge() != Merge.MAX)
         || written.keyColumns().isEmpty()
         || written.types().getLast() == Type.SYMBOL) {
       return Optional.empty();
@@ -92,20 +80,22 @@ public final class TopologicalRecursion {
     return seeds.isEmpty() || steps.isEmpty() || seeds.size() + steps.size() < clauses.size()
         ? Optional.empty()
         : Optional.of(
-            new TopologicalRecursion(written, seeded.map(SeededKeys::keys), seeds, steps));
+            new TopologicalRecursion(written, seeded.map(SeededKeys::keys), seeds, steps, joins));
   }
 
   /** Values that only worsen are fired best first, and their links often have cycles. */
-  boolean pays(LogicalProgram program, ProgramStatistics statistics, Map<String, Long> observed) {
+  @Override
+  public boolean pays(LogicalProgram program, ProgramStatistics statistics) {
     statistics.update(program.with(keys.stream().toList()));
     double links =
         steps.stream().mapToDouble(each -> statistics.estimate(each.link()).rows()).sum();
     return steps.stream().anyMatch(each -> each.mayImprove(written.merge(), statistics))
         && links >= FEWEST_LINKS
-        && observed.getOrDefault(observation(written.name()), 0L) >= LEAST_SHARE_JOINED * links;
+        && (double) joins >= LEAST_SHARE_JOINED * links;
   }
 
-  void enter(Worklist worklist) {
+  @Override
+  public void enter(Worklist worklist) {
     List<Definition> helpers = new ArrayList<>(keys.stream().toList());
     helpers.add(written.renamedTo(name("seeds"), seeds));
     helpers.add(linkCounts());

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.accrete.compiler.planner.GatheredRecursion;
 import org.accrete.compiler.planner.TopologicalRecursion;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.state.Catalogue;
@@ -23,7 +24,9 @@ import org.accrete.runtime.port.StageProgress;
 /**
  * Asks the planner whether a recursion that fires its facts over and over should start again as a
  * {@link TopologicalRecursion}. It asks once the joins have cost what that plan would for the keys
- * so far, and again whenever they have doubled. A store starts again at most once for this reason.
+ * so far, and again whenever they have doubled. Likewise, it asks for a {@link GatheredRecursion}
+ * once thin steps have waited as long as one worker would need for all of the input. A store starts
+ * again at most once.
  */
 final class WasteReview {
   /** The further stages take about as long as joining this fraction of a large relation. */
@@ -31,6 +34,21 @@ final class WasteReview {
 
   /** Counting down costs about as much as so many joins, for each key and for each link. */
   private static final int COST_OF_ORDER = 2;
+
+  /** One worker gathers and joins about so many rows in the time of a hop. */
+  private static final long ROWS_PER_HOP = 1 << 10;
+
+  /** Fewer hops take hardly longer than the further stages. */
+  private static final int FEWEST_HOPS = 1 << 10;
+
+  /** With more joins than this for each hop, the workers' number is of some use. */
+  private static final long THIN_STEP = 256;
+
+  /** Once it has joined more of its input, a recursion may well end before it could be gathered. */
+  private static final int INPUT_PER_JOINS_DONE = 4;
+
+  /** So many rows take one worker about ten seconds, which a crash may cost again. */
+  private static final long MOST_GATHERED = 1 << 24;
 
   private final RepeatedJoins repeats = new RepeatedJoins();
   private final ReplanQuestion question = new ReplanQuestion();
@@ -68,6 +86,13 @@ final class WasteReview {
       }
     }
     long read = plan.inputs().stream().mapToLong(each -> each.statistics().rows()).sum();
+    int hops = progress.usage().hops();
+    boolean isThin =
+        hops >= FEWEST_HOPS
+            && progress.joined() <= THIN_STEP * hops
+            && progress.joined() <= read / INPUT_PER_JOINS_DONE
+            && read >= TopologicalRecursion.FEWEST_LINKS;
+    long affordable = Math.min(MOST_GATHERED, ROWS_PER_HOP * Integer.highestOneBit(hops));
     for (int at = 0; at < progress.rowsByStore().size(); at++) {
       long facts = progress.rowsByStore().get(at);
       Store store = plan.stores().get(at);
@@ -76,6 +101,8 @@ final class WasteReview {
           && Math.max(read, facts) >= TopologicalRecursion.FEWEST_LINKS
           && joins[at] > Math.max(fewestJoins, (long) ordered)) {
         wasted.put(TopologicalRecursion.observationOf(store.name()), Long.highestOneBit(joins[at]));
+      } else if (isThin && joins[at] > 0 && read <= affordable) {
+        wasted.put(GatheredRecursion.observationOf(store.name()), affordable);
       }
     }
     return wasted;

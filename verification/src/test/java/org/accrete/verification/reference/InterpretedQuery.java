@@ -15,9 +15,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.GatheredRecursion;
 import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
@@ -282,11 +284,13 @@ final class InterpretedQuery {
       Collections.shuffle(keys, random);
       hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
       stage.stores().forEach(store -> observedRows.put(store.name(), 1L << random.nextInt(20)));
-      if (saving.isEmpty() && replannings % 2 == 0) {
-        stage
-            .stores()
-            .forEach(
-                store -> observedRows.put(TopologicalRecursion.observationOf(store.name()), 1L));
+      UnaryOperator<String> observation =
+          replannings % 2 == 0
+              ? TopologicalRecursion::observationOf
+              : GatheredRecursion::observationOf;
+      // A refresh is never planned again for these reasons. Some other attempts are left alone too.
+      if (saving.isEmpty() && replannings % 4 != 1) {
+        stage.stores().forEach(store -> observedRows.put(observation.apply(store.name()), 1L));
       }
       return;
     }

@@ -12,11 +12,16 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.GatheredRecursion;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.TopologicalRecursion;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +84,34 @@ class PlannedWasteTest {
       PlansAgreeTest.compare(example.expected(), query.run(example.program(), seed), query);
       assertTrue(hasStage(query, "best.in order"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        .decl best(x: number, min d: number) .output best
+        best(0, 0).
+        best(y, d + w) :- best(x, d), (edge(x, y, w); edge(y, x, w)), d < 40.
+        """,
+        """
+        .decl best(x: number) .output best
+        best(0).
+        best(z) :- best(x), edge(x, y, _), edge(y, z, _), !edge(z, _, 9).
+        """
+      })
+  void aGatheredRecursionExchangesNoRows(String rules) {
+    Example example = Example.of(EDGES + rules, Map.of("edge", acyclic(60, new Random(1))));
+    InterpretedQuery query = over(example.inputs().getOrDefault("edge", List.of()), 1);
+    query.observedRows.put(GatheredRecursion.observationOf("best"), 1L);
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    StagePlan stage = query.stages.stream().filter(StagePlan::recursive).findFirst().orElseThrow();
+    assertEquals(
+        List.of(new Route.Hashed(List.of())), stage.stores().stream().map(Store::route).toList());
+    assertTrue(
+        stage.pipelines().stream()
+            .flatMap(each -> each.steps().stream())
+            .noneMatch(Step.Exchange.class::isInstance));
   }
 
   @Test

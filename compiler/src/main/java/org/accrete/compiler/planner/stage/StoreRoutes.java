@@ -13,6 +13,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store.Merge;
 
 /**
@@ -89,6 +90,13 @@ final class StoreRoutes {
   }
 
   private void improve(Definition relation) {
+    if (relation.form() instanceof Definition.Keyed keyed
+        && keyed.route().equals(new Route.Hashed(List.of()))
+        && relation.relationsRead().contains(relation.name())) {
+      // The facts of a gathered recursion fire from its one partition.
+      chosen.put(relation.name(), List.of());
+      return;
+    }
     List<Integer> touching =
         Lists.upTo(firings.size()).stream()
             .filter(at -> !(firings.get(at) instanceof ClauseTrigger.Symmetric))

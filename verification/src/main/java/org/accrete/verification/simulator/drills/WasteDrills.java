@@ -20,7 +20,9 @@ import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.LatencyModel;
 
-/** Graphs on which firing the best fact first would join each edge dozens of times. */
+/**
+ * Graphs on which firing the best fact first would join each edge dozens of times, or mostly wait.
+ */
 final class WasteDrills {
   private static final DrillSettings SETTINGS = DrillSettings.of(4).withVectorsOf(256);
 
@@ -39,7 +41,8 @@ final class WasteDrills {
   static final List<Drill> ALL =
       List.of(
           new Drill("LATE_SHORTCUTS", SETTINGS, WasteDrills::lateShortcuts),
-          new Drill("LONGEST_PATHS", SETTINGS.at(LARGE_GRAPH), WasteDrills::longestPaths));
+          new Drill("LONGEST_PATHS", SETTINGS.at(LARGE_GRAPH), WasteDrills::longestPaths),
+          new Drill("THIN_RECURSION", SETTINGS, WasteDrills::thinRecursion));
 
   private WasteDrills() {}
 
@@ -65,7 +68,7 @@ final class WasteDrills {
     cluster.assertAtMost("joins for each edge", (double) report.tuplesJoined() / edges.size(), 3);
   }
 
-  /** The query runs calmly, and then with a crash at any time. */
+  /** Each vertex is reached from the last layer, and from the one before. */
   static void longestPaths(DrillCluster cluster) {
     int width = 50;
     int vertices = 600 * width;
@@ -99,7 +102,21 @@ final class WasteDrills {
             new Outcome.Fixpoint(Map.of("longest", answer)));
     QueryReport calm = cluster.finish(cluster.submitClustered(example, "from"));
     cluster.assertAtMost("joins for each edge", (double) calm.tuplesJoined() / edges.size(), 3);
+    againWithACrash(cluster, calm);
+  }
 
+  /** Each vertex of a path is in any partition, so nearly every edge would be a hop. */
+  static void thinRecursion(DrillCluster cluster) {
+    List<List<Value>> edges =
+        IntStream.range(0, 17_000).mapToObj(from -> edge(from, from + 1, 1)).toList();
+    QueryReport calm =
+        cluster.finish(cluster.submitClustered(SweepDrills.distances(edges), "from"));
+    cluster.assertAtMost(
+        "hops", calm.stages().stream().mapToInt(each -> each.usage().hops()).sum(), 2_000);
+    againWithACrash(cluster, calm);
+  }
+
+  private static void againWithACrash(DrillCluster cluster, QueryReport calm) {
     long query = cluster.submitAgain(calm.id());
     cluster.advance((long) (calm.seconds() * SECOND * cluster.random().between(0, 100) / 100));
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), SECOND);
