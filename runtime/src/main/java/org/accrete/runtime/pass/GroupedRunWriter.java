@@ -10,12 +10,10 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Hashing;
-import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.UnorderedRowCodec;
 import org.accrete.core.memory.Reservation;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Route;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.TemporaryRuns;
@@ -41,9 +39,8 @@ final class GroupedRunWriter implements AutoCloseable {
   private final PassContext context;
   private final List<Type> types;
   private final int partitions;
-  private final Rows buffer;
+  private final BatchBuffer buffer;
   private final Reservation room;
-  private final long[][] vector;
   private final SymbolDictionary symbols;
   private final UnorderedRowCodec codec;
   private final ByteSink packed = new ByteSink();
@@ -56,12 +53,6 @@ final class GroupedRunWriter implements AutoCloseable {
   private final long[][] piece;
 
   private long writtenBytes;
-
-  /** For each batch in the buffer, its partition and its first row. */
-  private int[] targets = new int[1];
-
-  private int[] firsts = new int[2];
-  private int batches;
   private int writtenRows;
 
   GroupedRunWriter(
@@ -69,9 +60,8 @@ final class GroupedRunWriter implements AutoCloseable {
     this.context = context;
     this.types = types;
     this.partitions = partitions;
-    buffer = new Rows(runs.memory(), types.size());
+    buffer = new BatchBuffer(runs.memory(), types.size(), context.limits().vectorRows());
     room = runs.memory().reserve();
-    vector = new long[types.size()][context.limits().vectorRows()];
     draft = context.storage().newDraft();
     symbols = runs.symbols();
     pieceRows = pieceRows(context.limits(), types.size());
@@ -100,16 +90,7 @@ final class GroupedRunWriter implements AutoCloseable {
 
   /** Adds at most a vector of rows. */
   void add(int partition, long[][] rows, int first, int count) {
-    if (batches == targets.length) {
-      targets = Arrays.copyOf(targets, 2 * batches);
-      firsts = Arrays.copyOf(firsts, 2 * batches + 1);
-    }
-    for (int column = 0; column < vector.length; column++) {
-      System.arraycopy(rows[column], first, vector[column], 0, count);
-    }
-    buffer.append(vector, count);
-    targets[batches++] = partition;
-    firsts[batches] = buffer.size();
+    buffer.add(partition, rows, first, count);
     if (isFull()) {
       writeSection();
     }
@@ -117,30 +98,26 @@ final class GroupedRunWriter implements AutoCloseable {
 
   private boolean isFull() {
     RuntimeLimits limits = context.limits();
-    long bytes = (long) buffer.size() * Math.max(1, types.size()) * Long.BYTES;
-    return buffer.size() >= FEWEST_VECTORS * limits.vectorRows()
+    long bytes = (long) buffer.rows() * Math.max(1, types.size()) * Long.BYTES;
+    return buffer.rows() >= FEWEST_VECTORS * limits.vectorRows()
         && (bytes >= limits.sortBufferBytes() / SORTS_TO_SECTION
             || (buffer.bytes() > room.bytes() && !room.tryResize(buffer.bytes())));
   }
 
   /** What its rows take unpacked. */
   long bytes() {
-    return ((long) writtenRows + buffer.size()) * types.size() * Long.BYTES;
+    return ((long) writtenRows + buffer.rows()) * types.size() * Long.BYTES;
   }
 
   private void writeSection() {
     int[] ends = new int[partitions];
-    SelectionVectors.rank(targets, batches, ends);
-    int[] order = new int[batches];
-    for (int batch = 0; batch < batches; batch++) {
-      order[targets[batch]] = batch;
-    }
+    int[] order = buffer.inOrder(ends);
     for (int partition = 0, at = 0; partition < partitions; partition++) {
       int rows = 0;
       for (; at < ends[partition]; at++) {
-        for (int first = firsts[order[at]], end = firsts[order[at] + 1]; first < end; ) {
+        for (int first = 0, end = buffer.rowsOf(order[at]); first < end; ) {
           int count = Math.min(end - first, pieceRows - rows);
-          addToPiece(first, count, rows);
+          addToPiece(order[at], first, count, rows);
           first += count;
           rows += count;
           rows = rows == pieceRows ? writePiece(partition, rows) : rows;
@@ -150,21 +127,19 @@ final class GroupedRunWriter implements AutoCloseable {
         rows = writePiece(partition, rows);
       }
     }
-    batches = 0;
-    buffer.truncate(0);
+    buffer.clear();
     if (buffer.bytes() > room.bytes()) {
       buffer.close();
     }
   }
 
-  private void addToPiece(int first, int count, int at) {
-    buffer.read(first, count, vector);
+  private void addToPiece(int batch, int first, int count, int at) {
     for (int column = 0; column < piece.length; column++) {
       if (piece[column].length < at + count) {
         piece[column] = Arrays.copyOf(piece[column], Math.min(pieceRows, 2 * (at + count)));
       }
-      System.arraycopy(vector[column], 0, piece[column], at, count);
     }
+    buffer.read(batch, first, count, piece, at);
   }
 
   /** Says how many of the rows are left for the next piece. */
@@ -194,9 +169,7 @@ final class GroupedRunWriter implements AutoCloseable {
 
   /** Keeps the file on this node, for as long as the table is open. */
   CompletableFuture<GroupedRun> finish(long table, int partition, int number) {
-    if (batches > 0) {
-      writeSection();
-    }
+    writeSection();
     Part file =
         new Part(
             table,

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.FutureLists;
 import org.accrete.core.memory.HeapBudget;
@@ -69,6 +70,15 @@ final class RunMaker extends TaskAttempt {
     number = stage.passOf(task.table());
     heap = context.heap().open(pass.analyst());
     pulled = new Rows(runs.memory(), pass.schema().width());
+    // Mapping a file takes another thread, and would otherwise be noticed only at the next tick.
+    List<Part> parts = stage.order.inputs().values().stream().flatMap(this::own).toList();
+    var _ =
+        FutureLists.allOf(parts.stream().map(context.storage()::openLocal).toList())
+            .thenRun(this::wake);
+  }
+
+  private Stream<Part> own(List<Part> parts) {
+    return parts.stream().filter(part -> part.partitionAmong(stage.partitions) == task.partition());
   }
 
   private boolean scans() {
@@ -105,12 +115,10 @@ final class RunMaker extends TaskAttempt {
     for (Map.Entry<Long, List<Part>> table : stage.order.inputs().entrySet()) {
       List<TableFile> opened = new ArrayList<>();
       files.put(table.getKey(), opened);
-      for (Part part : table.getValue()) {
-        if (part.partitionAmong(stage.partitions) == task.partition()) {
-          Optional<MemorySegment> bytes = context.storage().open(part);
-          bytes.ifPresent(each -> opened.add(context.open(part, each, runs.symbols())));
-          whole &= bytes.isPresent();
-        }
+      for (Part part : own(table.getValue()).toList()) {
+        Optional<MemorySegment> bytes = context.storage().open(part);
+        bytes.ifPresent(each -> opened.add(context.open(part, each, runs.symbols())));
+        whole &= bytes.isPresent();
       }
     }
     if (whole) {

@@ -147,7 +147,7 @@ abstract sealed class TaskAttempt permits PartMaker, RunMaker {
     wake();
   }
 
-  private void wake() {
+  final void wake() {
     if (!released
         && (status.step() != Step.QUEUED || cancellation.isDone())
         && wakes.getAndIncrement() == 0) {
