@@ -3,7 +3,6 @@ package org.accrete.control.pass;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +25,8 @@ import org.accrete.core.table.Part;
  * wanted again once they have been waited for as long as making them would take. That wait at most
  * doubles the cost of a real loss, and spares a short pause the remedy.
  *
- * <p>As a large pass begins, many nodes lag for a moment. So a live one is first given a share of
- * the whole staging's time. The verdict then stands until the client has had time to act on it.
+ * <p>As a large pass begins, many nodes lag for a moment. So at first a live one is given longer.
+ * Any verdict on a live node stands until the client has had time to act on it.
  */
 public final class StagedBlocks {
   /** About what one worker reads and stages. */
@@ -35,11 +34,11 @@ public final class StagedBlocks {
 
   private static final long MOST_PATIENCE_MILLIS = 5_000;
 
-  /** Of the time that it takes to make all blocks. */
-  private static final double LAGGING_PATIENCE_SHARE = 0.125;
+  /** A pass settles, and a verdict stands, for half of the time that making all blocks takes. */
+  private static final long LONGEST_SETTLING_MILLIS = 15_000;
 
-  private static final double VERDICT_SHARE = 0.5;
-  private static final long LONGEST_VERDICT_MILLIS = 15_000;
+  /** A node that lags while the pass settles is given this fraction of that time. */
+  private static final int SETTLING_PATIENCE_DIVISOR = 4;
 
   /** If more nodes lag, the whole cluster is slow, and more work would not help it. */
   private static final int MOST_LAGGING_DIVISOR = 4;
@@ -58,15 +57,19 @@ public final class StagedBlocks {
     }
   }
 
+  /**
+   * What has been seen of one table's holders.
+   *
+   * @param troubledSince since when each node has been down or has lagged
+   * @param givenUpUntil until when the blocks of each node that has lagged stay wanted
+   */
+  private record Watch(
+      long beganMillis, Map<NodeId, Long> troubledSince, Map<NodeId, Long> givenUpUntil) {}
+
   private final WorkingState workingState;
   private final Catalogue state;
 
-  /** By table, since when each node has been down or has lagged. */
-  private final Map<Long, Map<NodeId, Long>> troubledSince = new HashMap<>();
-
-  /** By table, until when the blocks of each node that has lagged stay wanted. */
-  private final Map<Long, Map<NodeId, Long>> givenUpUntil = new HashMap<>();
-
+  private final Map<Long, Watch> watches = new HashMap<>();
   private final Map<Long, Wanted> wanted = new HashMap<>();
 
   StagedBlocks(WorkingState workingState) {
@@ -140,32 +143,32 @@ public final class StagedBlocks {
     List<Part> blocks = state.parts(table);
     boolean areFew =
         lagging.size() <= Math.max(1, state.view().live().size() / MOST_LAGGING_DIVISOR);
-    Map<NodeId, Long> before = troubledSince.getOrDefault(table, Map.of());
-    Map<NodeId, Long> troubled = new HashMap<>();
-    Map<NodeId, Long> verdicts = givenUpUntil.computeIfAbsent(table, _ -> new HashMap<>());
-    verdicts.values().removeIf(until -> until <= workingState.millis());
-    Set<NodeId> givenUp = new HashSet<>(verdicts.keySet());
+    long nowMillis = workingState.millis();
+    Watch watch =
+        watches.computeIfAbsent(table, _ -> new Watch(nowMillis, new HashMap<>(), new HashMap<>()));
+    watch.givenUpUntil.values().removeIf(until -> until <= nowMillis);
+    Set<NodeId> givenUp = watch.givenUpUntil.keySet();
     double allMillis = millisToMake(table);
     double blockMillis = allMillis / Math.max(1, blocks.size());
-    long verdictMillis = Math.min(LONGEST_VERDICT_MILLIS, (long) (VERDICT_SHARE * allMillis));
+    long settlingMillis = Math.min(LONGEST_SETTLING_MILLIS, (long) allMillis / 2);
     long heldFirst = 0;
     for (HeldBlocks held : all) {
       heldFirst += held.blocks().size();
       boolean isLive = state.view().isLive(held.node());
       if (!isLive || (areFew && lagging.contains(held.node()))) {
-        long since = before.getOrDefault(held.node(), workingState.millis());
-        troubled.put(held.node(), since);
+        long since = watch.troubledSince.computeIfAbsent(held.node(), _ -> nowMillis);
+        boolean isSettling = isLive && since - watch.beganMillis < settlingMillis;
         double patience =
             Math.max(
                 blockMillis * (held.blocks().size() + held.remade().size()),
-                isLive ? LAGGING_PATIENCE_SHARE * allMillis : 0);
-        if (workingState.millis() - since >= Math.min(MOST_PATIENCE_MILLIS, (long) patience)) {
-          givenUp.add(held.node());
-          verdicts.put(held.node(), workingState.millis() + (isLive ? verdictMillis : 0));
+                isSettling ? (double) settlingMillis / SETTLING_PATIENCE_DIVISOR : 0);
+        if (nowMillis - since >= Math.min(MOST_PATIENCE_MILLIS, (long) patience)) {
+          watch.givenUpUntil.put(held.node(), nowMillis + (isLive ? settlingMillis : 0));
         }
+      } else {
+        watch.troubledSince.remove(held.node());
       }
     }
-    troubledSince.put(table, troubled);
     wanted.remove(table);
     if (!givenUp.isEmpty() || heldFirst < blocks.size()) {
       BitSet prompt = new BitSet();
@@ -194,8 +197,7 @@ public final class StagedBlocks {
   /** Nothing will read the table's blocks by these lists any more. */
   public void forget(long table) {
     state.all(HeldBlocks.class, table).forEach(workingState::remove);
-    troubledSince.remove(table);
-    givenUpUntil.remove(table);
+    watches.remove(table);
     wanted.remove(table);
   }
 }

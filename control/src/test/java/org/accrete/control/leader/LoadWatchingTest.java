@@ -131,7 +131,7 @@ class LoadWatchingTest {
   }
 
   @Test
-  void aLargeLoadAsksForALaggingNodesBlocksOnlyAfterAWhileAndThenKeepsAsking() {
+  void aLargePassIsPatientWithALaggingNodeOnlyAtFirstAndItsVerdictStands() {
     cluster.clusters = false;
     long load = cluster.beginStagedLoad("sky");
     int workers =
@@ -154,6 +154,8 @@ class LoadWatchingTest {
     assertInstanceOf(LeaderReply.Done.class, place(load, 8, rows));
     complain(Set.of(), 40);
     assertInstanceOf(LeaderReply.Done.class, place(load, 7, rows));
+    complain(Set.of(Members.id(0)), 4);
+    assertInstanceOf(LeaderReply.BlockPlacement.class, place(load, 7, rows));
   }
 
   private LeaderReply place(long load, int block, long rows) {
