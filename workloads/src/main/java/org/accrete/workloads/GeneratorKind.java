@@ -43,7 +43,13 @@ public enum GeneratorKind {
 
   private List<GeneratorOption> ownOptions() {
     return switch (this) {
-      case UNIVERSE, HALO_GRAPH, DEEP_FOREST, REALISTIC_GRAPH ->
+      case REALISTIC_GRAPH ->
+          List.of(
+              MergerHistory.SNAPSHOTS,
+              MergerHistory.GALAXIES,
+              RealisticUniverse.ONLY,
+              RealisticGraph.IDS);
+      case UNIVERSE, HALO_GRAPH, DEEP_FOREST ->
           List.of(MergerHistory.SNAPSHOTS, MergerHistory.GALAXIES);
       case REALISTIC_UNIVERSE ->
           List.of(RealisticUniverse.SNAPSHOTS, MergerHistory.GALAXIES, RealisticUniverse.ONLY);

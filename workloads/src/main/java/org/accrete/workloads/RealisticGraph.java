@@ -18,6 +18,10 @@ import org.accrete.workloads.direct.OutputDigest;
  * That makes one giant component. The last few columns stay out of it, as short paths.
  */
 final class RealisticGraph {
+  static final GeneratorOption IDS =
+      new GeneratorOption("ids", "random", "how haloes are numbered: random, or by-snapshot");
+
+  private static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
   private static final int EDGES_PER_VERTEX = 3;
   private static final double ROWS_PER_VERTEX = 2.32;
   private static final long MOST_ROWS_PER_LAYER = 1_000_000_000;
@@ -41,6 +45,10 @@ final class RealisticGraph {
   private final StatelessRandom hosts;
   private final StatelessRandom weights;
   private final Permutation order;
+  private final boolean idsFollowLayers;
+
+  /** The layers into which the edges that are made lead. */
+  private final GeneratorSpec.Range only;
 
   RealisticGraph(GeneratorSpec spec) {
     layers =
@@ -55,14 +63,20 @@ final class RealisticGraph {
     neighbours = spec.random("neighbours");
     hosts = spec.random("hosts");
     weights = spec.random("weights");
-    order = new Permutation((long) layers * columns * EDGES_PER_VERTEX, spec.random("order"));
+    idsFollowLayers = spec.choice(IDS, "random", "by-snapshot").equals("by-snapshot");
+    only = spec.range(RealisticUniverse.ONLY, layers - 1);
+    order =
+        new Permutation(
+            (only.last() + 1L - only.first()) * columns * EDGES_PER_VERTEX, spec.random("order"));
   }
 
   List<RowSource> sources() {
     return List.of(
         new GeneratedRelation(GraphRelations.EDGE, order.size(), 1, this::edges),
         GeneratedRelation.rowByRow(
-            GraphRelations.SOURCE, sourceCount(), (index, rows) -> rows.add(id(0, source(index)))));
+            GraphRelations.SOURCE,
+            only.first() == 0 ? sourceCount() : 0,
+            (index, rows) -> rows.add(id(0, source(index)))));
   }
 
   /** Each vertex, and the least id in its component. */
@@ -183,7 +197,7 @@ final class RealisticGraph {
         (fromLayer, fromColumn, toLayer, toColumn, weight) ->
             rows.add(id(fromLayer, fromColumn), id(toLayer, toColumn), weight);
     for (long position = from; position < to; position++) {
-      long edge = order.at(position);
+      long edge = vertex(only.first(), 0) * EDGES_PER_VERTEX + order.at(position);
       long vertex = edge / EDGES_PER_VERTEX;
       edge(
           (int) (vertex / columns), (int) (vertex % columns), (int) (edge % EDGES_PER_VERTEX), add);
@@ -245,6 +259,6 @@ final class RealisticGraph {
   }
 
   private long id(int layer, int column) {
-    return ids.bits(vertex(layer, column));
+    return idsFollowLayers ? layer * IDS_PER_SNAPSHOT + column : ids.bits(vertex(layer, column));
   }
 }
