@@ -14,6 +14,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RowOrigin;
+import org.accrete.core.table.Part;
 
 /**
  * Chooses the segments of a relation that should become one. Only time depends on this, never an
@@ -22,6 +23,7 @@ import org.accrete.core.rows.RowOrigin;
  * <p>Segments that lack the relation's layout come first. Then compaction is size-tiered, so a
  * relation of n appends has about log n segments, and a row is merged about log n times. A relation
  * is merged whole only when it has stopped growing, which is judged by what the merge would cost.
+ * No merge passes the {@link SegmentCap}.
  *
  * <p>A large relation that refreshes read or write is never merged whole, or each snapshot would
  * write all earlier ones again. Its latest segments also stay apart, so that their bounds let a
@@ -118,10 +120,25 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
         .filter(ids -> ids.size() - apart > 1)
         .map(ids -> tables(ids.subList(0, ids.size() - apart)))
         .flatMap(segments -> groups(segments, boundaries.within(segments)).stream())
-        .flatMap(group -> candidates(group, tagEnds, isRefreshed ? 0 : idleMillis))
+        .flatMap(group -> withinCap(group, tagEnds, isRefreshed ? 0 : idleMillis))
         .filter(chosen -> chosen.size() > 1)
         .findFirst()
         .orElse(List.of());
+  }
+
+  /** A group that is full will not grow, so it need not wait until the relation is quiet. */
+  private Stream<List<Table>> withinCap(List<Table> segments, Set<Long> tagEnds, long idleMillis) {
+    long memoryBytes =
+        state.view().live().stream().mapToLong(each -> each.identity().memoryBytes()).sum();
+    List<List<Table>> groups =
+        SegmentCap.ofMemory(
+                memoryBytes, table -> state.parts(table).stream().mapToLong(Part::bytes).sum())
+            .groups(segments);
+    return IntStream.range(0, groups.size())
+        .boxed()
+        .flatMap(at ->
+            candidates(
+                groups.get(at), tagEnds, at < groups.size() - 1 ? Long.MAX_VALUE : idleMillis));
   }
 
   /**

@@ -1,0 +1,56 @@
+package org.accrete.control.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.table.Statistics.ColumnBounds;
+import org.junit.jupiter.api.Test;
+
+class SegmentCapTest {
+  /** Three segments fit. */
+  private static final SegmentCap CAP = SegmentCap.ofMemory(2800, _ -> 100);
+
+  @Test
+  void snapshotsStayApartInGroupsThatAnAppendDoesNotChange() {
+    assertEquals(List.of(3, 3, 1), sizes(7, at -> new ColumnBounds(at, at)));
+    assertEquals(List.of(3, 3, 2), sizes(8, at -> new ColumnBounds(at, at)));
+    assertEquals(List.of(3, 3, 2), sizes(8, at -> new ColumnBounds(-at, -at)));
+  }
+
+  @Test
+  void soDoIdsThatOverlapOnlyTheirNeighbours() {
+    assertEquals(List.of(3, 3, 2), sizes(8, at -> new ColumnBounds(10 * at - 12, 10 * at + 9)));
+  }
+
+  @Test
+  void segmentsThatNoBoundsTellApartHaveNoCap() {
+    assertEquals(List.of(8), sizes(8, at -> new ColumnBounds(at - 1000, at + 1000)));
+    assertEquals(List.of(8), sizes(8, _ -> ColumnBounds.UNKNOWN));
+  }
+
+  private static List<Integer> sizes(int count, LongFunction<ColumnBounds> bounds) {
+    List<Table> segments =
+        LongStream.range(0, count)
+            .mapToObj(at ->
+                new Table(
+                    at,
+                    List.of(Type.NUMBER, Type.NUMBER),
+                    new Route.Hashed(List.of(0)),
+                    List.of(0),
+                    new Statistics(
+                        10,
+                        0,
+                        List.of(),
+                        List.of(),
+                        List.of(new ColumnBounds(0, 1 << 20), bounds.apply(at)),
+                        0)))
+            .toList();
+    return CAP.groups(segments).stream().map(List::size).toList();
+  }
+}
