@@ -132,8 +132,10 @@ public final class Compactor {
     try (SpillableSymbols symbols = new SpillableSymbols(resources.memory, resources.heap, 1)) {
       RunContext context = new RunContext(resources.memory, symbols.dictionary(), resources.limits);
       List<TableFile> runs = new ArrayList<>();
-      files.forEach(
-          file -> runs.add(TableFile.open(job.runs.get(runs.size()), file, context.symbols())));
+      files.forEach(file ->
+          runs.add(
+              TableFile.open(
+                  job.runs.get(runs.size()), file, context.symbols(), resources.memory.pager())));
       RowCursor rows = RunMerger.merge(runs, RowMerge.SET, context);
       try (RunPublisher out =
           new RunPublisher(

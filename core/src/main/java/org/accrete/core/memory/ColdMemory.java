@@ -13,6 +13,11 @@ record ColdMemory(Memory memory) implements Memory {
   }
 
   @Override
+  public boolean isReadByPage() {
+    return memory.isReadByPage();
+  }
+
+  @Override
   public Reservation reserve() {
     return memory.reserve();
   }

@@ -37,6 +37,16 @@ public interface Memory {
     return new ColdMemory(this);
   }
 
+  /** Whether scattered reads of spilled blocks should first ask the disk for all their pages. */
+  default boolean isReadByPage() {
+    return false;
+  }
+
+  /** What its user can count on in memory, if each of its like on the node takes as much. */
+  default long fairShareBytes() {
+    return pager().capacityBytes();
+  }
+
   /** Gives back a block that {@link #allocate(long)} returned. It must not be used afterwards. */
   void free(MemoryBlock block);
 

@@ -48,7 +48,19 @@ public final class NativeArray implements AutoCloseable {
 
   /** Copies the longs from {@code index} on to {@code values[from..from + count)}. */
   public void read(int index, int count, long[] values, int from) {
+    if (isSpilled()) {
+      readAhead(offsetOf(index, count), (long) count * Long.BYTES);
+    }
     block.getLongs(offsetOf(index, count), Long.BYTES, values, from, count);
+  }
+
+  /** A spill is read a page at each fault. So a read that enters a stretch asks for two. */
+  private void readAhead(long offset, long bytes) {
+    long start = Math.ceilDiv(offset, Pager.READ_AHEAD_BYTES) * Pager.READ_AHEAD_BYTES;
+    if (start < offset + bytes && memory.pager().isReadingDisk()) {
+      long length = Math.min(2 * Pager.READ_AHEAD_BYTES, block.size() - start);
+      memory.pager().readAhead(block.unverified().asSlice(start, length));
+    }
   }
 
   /**
@@ -169,6 +181,14 @@ public final class NativeArray implements AutoCloseable {
 
   /** The same for several. */
   public int touch(int[] indexes, int count) {
+    if (isSpilled() && memory.isReadByPage()) {
+      forEach(
+          count,
+          i ->
+              memory
+                  .pager()
+                  .readAhead(block.unverified().asSlice(offsetOf(indexes[i], 1), Long.BYTES)));
+    }
     int sum = 0;
     long start = block.unverified().address();
     for (int i = 0, size = longs; i < count; i++) {
@@ -219,6 +239,13 @@ public final class NativeArray implements AutoCloseable {
     } else {
       close();
       reserveInts(needed);
+    }
+  }
+
+  /** Moves the array to disk, if there is room. */
+  public void pageOut() {
+    if (longs > 0) {
+      memory.pager().pageOut(block);
     }
   }
 

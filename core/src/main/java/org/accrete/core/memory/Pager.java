@@ -79,6 +79,14 @@ public interface Pager {
   /** Says that a block is about to be read through, where it lies. */
   void prefetch(MemoryBlock block);
 
-  /** The same for a stretch of a mapped file. */
+  /**
+   * Whether the node has lately had to read from its disk. If not, its files are probably all
+   * cached, and asking for their pages would only cost time.
+   */
+  default boolean isReadingDisk() {
+    return false;
+  }
+
+  /** As {@link #prefetch}, for a stretch of a mapped file. */
   default void readAhead(MemorySegment mapped) {}
 }

@@ -8,11 +8,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.BitPacker;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.NativeAccess;
+import org.accrete.core.memory.Pager;
 import org.accrete.core.memory.RowList;
 
 /**
@@ -43,17 +43,20 @@ final class LineReader implements Body {
   private final long bytes;
   private final long lines;
   private final int[] salts;
-  private final Consumer<MemorySegment> readAhead;
+  private final Pager pager;
   private volatile boolean byPage;
 
-  LineReader(Part part, MemorySegment file, Footer footer, Consumer<MemorySegment> readAhead) {
-    this.readAhead = readAhead;
+  LineReader(Part part, MemorySegment file, Footer footer, Pager pager) {
+    this.pager = pager;
     this.part = part;
     this.file = file;
     address = file.address();
     bytes = footer.bodyBytes();
     lines = Lines.lines(bytes);
     salts = new int[Lines.frames(bytes)];
+    if (mayBeOnDisk()) {
+      pager.readAhead(file.asSlice(lines * LINE_BYTES));
+    }
     byte[] stored =
         file.asSlice(lines * LINE_BYTES, (long) salts.length * Integer.BYTES)
             .toArray(ValueLayout.JAVA_BYTE);
@@ -72,6 +75,14 @@ final class LineReader implements Body {
     byPage = asksForPages;
   }
 
+  boolean mayBeOnDisk() {
+    return pager.isReadingDisk();
+  }
+
+  long memoryBytes() {
+    return pager.capacityBytes();
+  }
+
   boolean isReadByPage() {
     return byPage;
   }
@@ -86,6 +97,9 @@ final class LineReader implements Body {
   long[] words(long offset, int count) {
     Objects.checkFromIndexSize(offset, (long) count * Long.BYTES, bytes());
     long[] words = new long[count];
+    if (mayBeOnDisk()) {
+      readAhead(offset * Byte.SIZE, offset * Byte.SIZE + (long) count * Long.SIZE);
+    }
     for (int done = 0; done < count; done += RowList.BLOCK_ROWS) {
       long bit = offset * Byte.SIZE + (long) done * Long.SIZE;
       unpack(bit, Long.SIZE, Math.min(RowList.BLOCK_ROWS, count - done), words, done);
@@ -109,7 +123,7 @@ final class LineReader implements Body {
     int place = (int) (firstBit % BODY_BITS);
     int count = Math.ceilDiv(place + length, BODY_BITS);
     Objects.checkFromIndexSize(first, count, lines);
-    if (byPage && count <= 2) {
+    if (byPage) {
       request(first, first + count);
     }
     NativeAccess.getBytes(address + first * LINE_BYTES, buffer.bytes, count * LINE_BYTES);
@@ -174,7 +188,7 @@ final class LineReader implements Body {
   }
 
   private void request(long firstLine, long endLine) {
-    readAhead.accept(file.asSlice(firstLine * LINE_BYTES, (endLine - firstLine) * LINE_BYTES));
+    pager.readAhead(file.asSlice(firstLine * LINE_BYTES, (endLine - firstLine) * LINE_BYTES));
   }
 
   /** So short a loop lets the processor overlap the cache misses. */
@@ -225,7 +239,9 @@ final class LineReader implements Body {
 
   /** Begins to bring a stretch in from the disk. */
   void readAhead(long firstBit, long endBit) {
-    request(firstBit / BODY_BITS, Math.min(lines, Math.ceilDiv(endBit, BODY_BITS)));
+    if (endBit > firstBit) {
+      request(firstBit / BODY_BITS, Math.min(lines, Math.ceilDiv(endBit, BODY_BITS)));
+    }
   }
 
   private int tag(long line) {

@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Matches {
   private static final int SHORT_GROUP = 4;
+  private static final int[] FIRST_RUN = {0};
 
   private final int inputCapacity;
 
-  /** For each run, where each key's rows are. */
+  /** For each run that is visited, where each key's rows are. */
   private final List<GroupRanges> ranges = new ArrayList<>();
 
   /** For each key, its group in the run that was searched last. */
@@ -36,6 +37,9 @@ public final class Matches {
 
   /** The rows that were last produced, if they have been sorted by run. */
   private final List<RowsOfRun> byRun = new ArrayList<>();
+
+  /** The runs that may have the keys. All other numbers of runs here are places among these. */
+  private int[] visited = FIRST_RUN;
 
   private int runCount;
   private int keyCount;
@@ -59,9 +63,11 @@ public final class Matches {
   /** Starts on the keys that have these ordinals, any of which may be {@link TableFile#ABSENT}. */
   public void openGroups(RunList runs, int[] ordinals, int count) {
     if (runs.runs().size() > 1) {
+      int any = Math.max(0, Arrays.stream(ordinals, 0, count).max().orElse(0));
       keys =
           runs.keysOf(
-              Arrays.stream(ordinals, 0, count).map(each -> Math.max(0, each)).toArray(), count);
+              Arrays.stream(ordinals, 0, count).map(each -> each < 0 ? any : each).toArray(),
+              count);
     }
     start(runs, ordinals, count);
   }
@@ -80,7 +86,8 @@ public final class Matches {
 
   private void start(RunList runs, int[] ordinals, int count) {
     list = runs;
-    runCount = runs.runs().size();
+    visited = runs.runs().size() == 1 ? FIRST_RUN : runs.runsFor(keys.columns, count);
+    runCount = visited.length;
     keyCount = runCount == 0 ? 0 : count;
     rowCount = 0;
     seek(0, 0, 0);
@@ -88,9 +95,13 @@ public final class Matches {
       if (each == ranges.size()) {
         ranges.add(new GroupRanges(inputCapacity));
       }
-      findGroups(each, ordinals);
-      ranges.get(each).read(runs.runs().get(each), groups, count);
+      findGroups(visited[each], ordinals);
+      ranges.get(each).read(file(each), groups, count);
     }
+  }
+
+  private TableFile file(int place) {
+    return list.runs().get(visited[place]);
   }
 
   private void findGroups(int inRun, int[] ordinals) {
@@ -114,7 +125,7 @@ public final class Matches {
       search = new ValueSearch(inputCapacity);
     }
     for (int each = 0; each < runCount; each++) {
-      search.narrow(list.runs().get(each), ranges.get(each), wanted, keyCount);
+      search.narrow(file(each), ranges.get(each), wanted, keyCount);
     }
   }
 
@@ -168,7 +179,7 @@ public final class Matches {
       }
     }
     byRun.clear();
-    if (runCount > 1 && rowsByRun().stream().anyMatch(some -> list.repeats().mayRepeat(some.run))) {
+    if (runCount > 1 && rowsByRun().stream().anyMatch(this::mayRepeat)) {
       dropRepeats();
     }
   }
@@ -225,12 +236,16 @@ public final class Matches {
     produced += count;
   }
 
+  private boolean mayRepeat(RowsOfRun some) {
+    return list.repeats().mayRepeat(visited[some.run]);
+  }
+
   private void dropRepeats() {
     long[] isNew = new long[rowCount];
     Arrays.fill(isNew, 1);
     boolean anyRepeat = false;
     for (RowsOfRun some : byRun) {
-      anyRepeat |= list.repeats().mayRepeat(some.run) && clearRepeats(some, isNew);
+      anyRepeat |= mayRepeat(some) && clearRepeats(some, isNew);
     }
     if (!anyRepeat) {
       return;
@@ -253,7 +268,7 @@ public final class Matches {
       isNew[some.places[i]] = 0;
     }
     SelectionVectors.gather(keys.columns, chosen, count, ofRows.columns);
-    int kept = list.repeats().keepNew(some.run, ofRows, some.numbers, count, chosen);
+    int kept = list.repeats().keepNew(visited[some.run], ofRows, some.numbers, count, chosen);
     for (int i = 0; i < kept; i++) {
       isNew[some.places[chosen[i]]] = 1;
     }
@@ -265,7 +280,7 @@ public final class Matches {
     if (rowCount == 0) {
       return;
     }
-    TableFile first = list.runs().getFirst();
+    TableFile first = file(0);
     if (runCount == 1) {
       for (int i = 0; first.isKey(column) && i < rowCount; i++) {
         chosen[i] = groups[keyOfRow[i]];
@@ -277,7 +292,7 @@ public final class Matches {
     } else {
       long[] values = new long[rowCount];
       for (RowsOfRun some : rowsByRun()) {
-        list.runs().get(some.run).gather(column, some.numbers, some.numbers.length, values);
+        file(some.run).gather(column, some.numbers, some.numbers.length, values);
         for (int i = 0; i < some.places.length; i++) {
           out[some.places[i]] = values[i];
         }
@@ -311,7 +326,7 @@ public final class Matches {
 
   /** With {@link #input} and {@link #produced}, how far it has come. */
   public int run() {
-    return run;
+    return runCount == 0 ? 0 : visited[run];
   }
 
   public int input() {
@@ -324,8 +339,10 @@ public final class Matches {
 
   /** Goes on from where it once was, with the same keys and the same runs. */
   public void seek(int toRun, int toInput, int toProduced) {
-    run = toRun;
-    input = toInput;
+    // A run that is not visited has none of the rows.
+    int place = BinarySearch.first(0, runCount, each -> visited[each] >= toRun);
+    run = place < runCount ? place : 0;
+    input = Math.min(keyCount, place < runCount ? toInput : toInput + 1);
     produced = toProduced;
   }
 }

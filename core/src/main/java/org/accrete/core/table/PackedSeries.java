@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackedSeries implements Series {
   private static final int PIECE = RowList.BLOCK_ROWS;
-  private static final int BLOCKS_AHEAD = 16;
+
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[2 * PIECE]);
 
@@ -68,25 +68,25 @@ final class PackedSeries implements Series {
   private final int reach;
 
   /** In a wide run, the system's own reading ahead would mostly fetch other columns. */
-  private final boolean readsAhead;
+  private final boolean isWide;
+
+  /** A file that is read by itself is left to the system, whose large pages make probes quicker. */
+  private boolean isOneOfMany;
+
+  private final ReadAheadWindow window;
 
   /** Read at first use, so that a column costs nothing until then. */
   private volatile @Nullable Blocks blocks;
 
-  PackedSeries(
-      LineReader file, long descriptorOffset, long size, int blockBits, boolean readsAhead) {
-    this(file, file, descriptorOffset, size, blockBits, readsAhead);
+  PackedSeries(LineReader file, long descriptorOffset, long size, int blockBits, boolean isWide) {
+    this(file, file, descriptorOffset, size, blockBits, isWide);
   }
 
   private PackedSeries(
-      LineReader file,
-      Body body,
-      long descriptorOffset,
-      long size,
-      int blockBits,
-      boolean readsAhead) {
-    this.readsAhead = readsAhead;
+      LineReader file, Body body, long descriptorOffset, long size, int blockBits, boolean isWide) {
+    this.isWide = isWide;
     this.file = file;
+    window = new ReadAheadWindow(size, this::request);
     this.body = body;
     this.descriptorOffset = descriptorOffset;
     this.size = size;
@@ -167,15 +167,39 @@ final class PackedSeries implements Series {
 
   @Override
   public void read(long from, int count, long[] out, int at) {
+    if (count > 1 && readsAhead()) {
+      window.cover(
+          Objects.checkFromIndexSize(from, count, size),
+          from + count,
+          BlockDescriptor.width(blocks().words[LAYOUT]));
+    }
+    unpack(from, count, out, at);
+  }
+
+  /** See {@link TableFile#expectRows}. */
+  void expect(long from, int count) {
+    if (count > 0 && readsAhead()) {
+      window.expect(Objects.checkFromIndexSize(from, count, size), from + count);
+    }
+  }
+
+  void readAheadBy(int bytes) {
+    isOneOfMany = true;
+    window.resize(bytes);
+  }
+
+  private boolean readsAhead() {
+    return isWide || (isOneOfMany && file.mayBeOnDisk());
+  }
+
+  private void unpack(long from, int count, long[] out, int at) {
     Objects.checkFromIndexSize(from, count, size);
     long[] words = blocks().words;
     for (int done = 0, some; done < count; done += some) {
       int block = (int) ((from + done) >>> blockBits);
       int index = indexInBlock((int) (from + done));
       some = Math.min(Math.min(PIECE, count - done), (1 << blockBits) - index);
-      if (readsAhead && index == 0 && (count > 1 || block > 0)) {
-        readAhead(words, block == 0 ? 0 : block + BLOCKS_AHEAD, block + BLOCKS_AHEAD);
-      }
+
       long layout = words[block * WORDS + LAYOUT];
       if ((layout & RUN_LENGTH) == 0) {
         readResiduals(layout, index, some, out, at + done);
@@ -189,16 +213,29 @@ final class PackedSeries implements Series {
     }
   }
 
-  /** A block in runs is shorter than its width says, and the next block's start may show that. */
-  private void readAhead(long[] words, int firstBlock, int lastBlock) {
-    for (int block = firstBlock; block <= lastBlock && block * WORDS < words.length; block++) {
+  private void request(long from, long to) {
+    long[] words = blocks().words;
+    for (long at = from, next; at < to; at = next) {
+      int block = (int) (at >>> blockBits);
+      next = Math.min(to, (block + 1L) << blockBits);
       long layout = words[block * WORDS + LAYOUT];
-      long start = firstBit(layout, lengthOf(block));
-      long end = bitOf(layout, lengthOf(block));
-      long next =
-          (block + 1) * WORDS < words.length ? bitOf(words[(block + 1) * WORDS + LAYOUT], 0) : end;
-      file.readAhead(start, next > start ? Math.min(end, next) : end);
+      if ((layout & RUN_LENGTH) == 0) {
+        int index = indexInBlock((int) at);
+        file.readAhead(bitOf(layout, index), bitOf(layout, index + (int) (next - at)));
+      } else {
+        requestRuns(words, block);
+      }
     }
+  }
+
+  /** A block in runs is shorter than its width says, and the next block's start may show that. */
+  private void requestRuns(long[] words, int block) {
+    long layout = words[block * WORDS + LAYOUT];
+    long start = BlockDescriptor.firstMarkBit(layout, lengthOf(block));
+    long end = bitOf(layout, lengthOf(block));
+    long next =
+        (block + 1) * WORDS < words.length ? bitOf(words[(block + 1) * WORDS + LAYOUT], 0) : end;
+    file.readAhead(start, next > start ? Math.min(end, next) : end);
   }
 
   private void readResiduals(long layout, int first, int count, long[] out, int at) {
@@ -299,7 +336,7 @@ final class PackedSeries implements Series {
       buffer.touched = touchStretches(positions, breaks, stretches);
     }
     for (int i = 0; i < stretches; i++) {
-      read(positions[breaks[i]], breaks[i + 1] - breaks[i], out, breaks[i]);
+      unpack(positions[breaks[i]], breaks[i + 1] - breaks[i], out, breaks[i]);
     }
     return stretches > 0;
   }
@@ -347,7 +384,7 @@ final class PackedSeries implements Series {
       steps |= positions[i] - positions[i - 1];
     }
     if (steps >= 0) {
-      read(positions[from], span + values, buffer.span, 0);
+      unpack(positions[from], span + values, buffer.span, 0);
     }
     return steps >= 0;
   }

@@ -26,6 +26,7 @@ final class Run implements TableFile {
 
   private final @Nullable CachedKeys cachedKeys;
   private @Nullable KeySearch search;
+  private long probes;
 
   Run(Part part, LineReader body, SymbolDictionary symbols) {
     this.part = part;
@@ -87,6 +88,27 @@ final class Run implements TableFile {
   @Override
   public void readByPage(boolean byPage) {
     body.readByPage(byPage);
+  }
+
+  @Override
+  public void expectRows(int fromRow, int count) {
+    shareReadAhead(1);
+    for (int column = 0; column < isKey.length; column++) {
+      if (!isKey[column]) {
+        packed[column].expect(fromRow, count);
+      }
+    }
+  }
+
+  @Override
+  public void shareReadAhead(int files) {
+    int bytes = ReadAheadWindow.bytesEach(body.memoryBytes(), files * (isKey.length + 1L));
+    Arrays.stream(packed).forEach(each -> each.readAheadBy(bytes));
+  }
+
+  @Override
+  public long probes() {
+    return probes;
   }
 
   @Override
@@ -191,6 +213,7 @@ final class Run implements TableFile {
     if (keys.length != schema().key().size()) {
       throw new IllegalArgumentException("table " + part.table() + " has another key");
     } else if (keyed && groups() > 0) {
+      probes += count;
       search().find(keys, hashes, count, groups);
     } else {
       Arrays.fill(groups, 0, count, groups() == 0 ? ABSENT : 0);

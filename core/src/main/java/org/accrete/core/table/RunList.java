@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One partition of a table: any number of runs of one schema, read as one. They may have keys and
- * even rows in common. Such a key or row belongs to the first run that has it, and the largest run
- * comes first, so most rows need no check. For one thread at a time.
+ * even rows in common. Such a key or row belongs to the first run that has it. The largest run
+ * comes first, so that most rows need no check, unless the runs have {@link KeyRanges}. For one
+ * thread at a time.
  *
  * <p>A key's <i>ordinal</i> is its group's number in that run, plus the groups of all runs before.
  * It is the same for every reader of the same parts.
  */
 public final class RunList {
   private final List<TableFile> runs;
+  private final @Nullable KeyRanges ranges;
   private final long bytes;
 
   /** For each run, its first ordinal, and then the end of the last. */
@@ -27,8 +29,9 @@ public final class RunList {
 
   private @Nullable RepeatFilter repeats;
 
-  private RunList(List<TableFile> runs) {
+  private RunList(List<TableFile> runs, @Nullable KeyRanges ranges) {
     this.runs = runs;
+    this.ranges = ranges;
     bytes = runs.stream().mapToLong(TableFile::bytes).sum();
     firstOrdinals = new long[runs.size() + 1];
     for (int run = 0; run < runs.size(); run++) {
@@ -41,16 +44,25 @@ public final class RunList {
 
   /** Every reader of a partition must list its runs in the same order. */
   public static RunList of(List<TableFile> runs) {
-    return new RunList(
+    List<TableFile> largestFirst =
         runs.stream()
             .filter(run -> run.rows() > 0)
             .sorted(Comparator.comparingInt(TableFile::rows).reversed())
-            .toList());
+            .toList();
+    return KeyRanges.of(largestFirst)
+        .map(RunList::of)
+        .orElseGet(() -> new RunList(largestFirst, null));
+  }
+
+  private static RunList of(KeyRanges ranges) {
+    return new RunList(ranges.runs, ranges);
   }
 
   /** Another reader of the same bytes, for another thread. */
   public RunList reopen() {
-    return new RunList(runs.stream().map(TableFile::reopen).toList());
+    return ranges == null
+        ? new RunList(runs.stream().map(TableFile::reopen).toList(), null)
+        : of(ranges.reopen());
   }
 
   /** None is empty. */
@@ -82,6 +94,11 @@ public final class RunList {
     return (int) firstOrdinals[runs.size()];
   }
 
+  /** The most keys in a run, if the runs have {@link KeyRanges}, and otherwise 0. */
+  public int keysInARange() {
+    return ranges == null ? 0 : runs.stream().mapToInt(TableFile::groups).max().orElse(0);
+  }
+
   /** Finds each key's ordinal, or {@link TableFile#ABSENT}. See {@link TableFile#find}. */
   public void find(long[][] keys, long[] hashes, int count, int[] groups) {
     if (runs.size() == 1) {
@@ -95,10 +112,20 @@ public final class RunList {
     RowBatch missing = new RowBatch(schema().key().size(), count);
     int[] chosen = IntStream.range(0, count).toArray();
     int[] found = new int[count];
-    for (int run = 0, left = count; run < runs.size() && left > 0; run++) {
-      findChosen(run, keys, hashes, chosen, left, missing, found);
-      left = noteFound(run, found, chosen, left, groups);
+    int left = count;
+    for (int run : runsFor(keys, count)) {
+      if (left > 0) {
+        findChosen(run, keys, hashes, chosen, left, missing, found);
+        left = noteFound(run, found, chosen, left, groups);
+      }
     }
+  }
+
+  /** The numbers of the runs that may have any of these keys, in order. */
+  int[] runsFor(long[][] keys, int count) {
+    return ranges == null
+        ? IntStream.range(0, runs.size()).toArray()
+        : ranges.runsFor(keys[0], count);
   }
 
   private int noteFound(int run, int[] found, int[] chosen, int count, int[] groups) {
@@ -133,6 +160,23 @@ public final class RunList {
 
   private void findChosen(
       int run, long[][] keys, long[] hashes, int[] chosen, int count, RowBatch room, int[] found) {
+    if (ranges == null) {
+      findAll(run, keys, hashes, chosen, count, room, found);
+      return;
+    }
+    int[] places = new int[count];
+    int admitted = ranges.admitted(run, keys[0], chosen, count, places);
+    int[] some = new int[admitted];
+    Arrays.setAll(some, i -> chosen[places[i]]);
+    findAll(run, keys, hashes, some, admitted, room, some);
+    Arrays.fill(found, 0, count, TableFile.ABSENT);
+    for (int i = 0; i < admitted; i++) {
+      found[places[i]] = some[i];
+    }
+  }
+
+  private void findAll(
+      int run, long[][] keys, long[] hashes, int[] chosen, int count, RowBatch room, int[] found) {
     SelectionVectors.gather(keys, chosen, count, room.columns);
     SelectionVectors.gather(hashes, chosen, count, room.hashes);
     runs.get(run).find(room.columns, room.hashes, count, found);
@@ -162,7 +206,9 @@ public final class RunList {
     int[] chosen = new int[count];
     int[] positions = new int[count];
     long[] values = new long[count];
-    for (int run = 0, left = count, end = groups(); left > 0; run++) {
+    int least = Arrays.stream(groups, 0, count).min().orElse(0);
+    int first = BinarySearch.first(1, runs.size(), run -> firstOrdinals[run] > least) - 1;
+    for (int run = first, left = count, end = groups(); left > 0; run++) {
       int some = 0;
       for (int i = 0; i < count; i++) {
         long position = Objects.checkIndex(groups[i], end) - firstOrdinals[run];
@@ -182,12 +228,13 @@ public final class RunList {
   /** Adds to each key's total how many rows it has, counting each as often as it is stored. */
   public void addGroupSizes(long[][] keys, long[] hashes, int count, long[] totals) {
     int[] groups = new int[count];
-    GroupRanges ranges = new GroupRanges(count);
-    for (TableFile run : runs) {
+    GroupRanges rows = new GroupRanges(count);
+    for (int number : runsFor(keys, count)) {
+      TableFile run = runs.get(number);
       run.find(keys, hashes, count, groups);
-      ranges.read(run, groups, count);
+      rows.read(run, groups, count);
       for (int i = 0; i < count; i++) {
-        totals[i] += ranges.end(i) - ranges.start(i);
+        totals[i] += rows.end(i) - rows.start(i);
       }
     }
   }
@@ -208,6 +255,7 @@ public final class RunList {
     }
     List<RowCursor> cursors = new ArrayList<>();
     for (int run = 0; run < runs.size(); run++) {
+      runs.get(run).shareReadAhead(runs.size());
       cursors.add(repeats().from(run, RangeCursor.of(runs.get(run), columns, range)));
     }
     RunSchema projected =

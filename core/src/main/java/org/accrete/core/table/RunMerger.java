@@ -50,8 +50,13 @@ public final class RunMerger implements RowCursor {
     if (!runs.stream().allMatch(run -> run.isOrdered() && run.schema().equals(schema))) {
       throw new IllegalArgumentException("only runs that are in one order can be merged");
     }
-    return merge(
-        runs.stream().map(run -> run.cursor(HashRange.ALL)).toList(), schema, merge, context);
+    return merge(cursorsOf(runs), schema, merge, context);
+  }
+
+  /** All the rows of each of some runs that will be read side by side. */
+  public static List<RowCursor> cursorsOf(List<TableFile> runs) {
+    runs.forEach(run -> run.shareReadAhead(runs.size()));
+    return runs.stream().map(run -> run.cursor(HashRange.ALL)).toList();
   }
 
   public static RowCursor merge(

@@ -2,7 +2,6 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -21,21 +20,20 @@ public sealed interface TableFile permits Run, LegacyFile {
 
   /** Opens the part's bytes, which must be native memory. Symbols are read into the dictionary. */
   static TableFile open(Part part, MemorySegment file, SymbolDictionary symbols) {
-    return open(part, file, symbols, _ -> {});
+    return open(part, file, symbols, Pager.NONE);
   }
 
-  /**
-   * The same for a mapped file. Scans of a wide run tell {@code readAhead} what they will read
-   * next.
-   */
-  static TableFile open(
-      Part part, MemorySegment file, SymbolDictionary symbols, Consumer<MemorySegment> readAhead) {
+  /** The same for a file that may be on disk. Scans tell the pager what they will read next. */
+  static TableFile open(Part part, MemorySegment file, SymbolDictionary symbols, Pager pager) {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
+    if (pager.isReadingDisk()) {
+      pager.readAhead(file.asSlice(Math.max(0, file.byteSize() - Footer.BYTES)));
+    }
     Footer footer = Footer.of(part, file);
     return footer.isOfRun()
-        ? new Run(part, new LineReader(part, file, footer, readAhead), symbols)
+        ? new Run(part, new LineReader(part, file, footer, pager), symbols)
         : new LegacyFile(part, file, footer, symbols);
   }
 
@@ -56,6 +54,20 @@ public sealed interface TableFile permits Run, LegacyFile {
    * system call for each, so it is for a file that does not stay in the page cache.
    */
   default void readByPage(boolean byPage) {}
+
+  /** Every column of just these rows is about to be read, in order. */
+  default void expectRows(int fromRow, int count) {}
+
+  /**
+   * So many files like this are read side by side. From now on it asks for its pages itself, within
+   * its share of the memory for reading ahead.
+   */
+  default void shareReadAhead(int files) {}
+
+  /** How many keys this reader has looked up. */
+  default long probes() {
+    return 0;
+  }
 
   long bytes();
 

@@ -79,7 +79,7 @@ public final class TableImage implements AutoCloseable {
 
   /** A reader, for as long as this is open. */
   public TableFile open(SymbolDictionary symbols) {
-    return TableFile.open(part(0, 0, 0), bytes(), symbols);
+    return TableFile.open(part(0, 0, 0), bytes(), symbols, memory.pager());
   }
 
   @Override

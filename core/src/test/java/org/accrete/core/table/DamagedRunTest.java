@@ -113,7 +113,7 @@ class DamagedRunTest {
               .unverified()
               .copyFrom(MemorySegment.ofArray(written.take()));
       LineReader reader =
-          new LineReader(new Part(1, 0, 0, 1, file.byteSize(), 0), file, footer, _ -> {});
+          new LineReader(new Part(1, 0, 0, 1, file.byteSize(), 0), file, footer, Pager.NONE);
       ReadBuffer buffer = ReadBuffer.ofThread();
       Arrays.setAll(buffer.firstBits, i -> i % 2 * 600L);
       Arrays.fill(buffer.lengths, 1);

@@ -42,12 +42,12 @@ class ReadByPageTest {
               image.part(0, 0, 0),
               bytes,
               symbols,
-              stretch -> {
+              new RecordingPager(stretch -> {
                 long start = stretch.address() - bytes.address();
                 LongStream.rangeClosed(
                         start / PAGE_BYTES, (start + stretch.byteSize() - 1) / PAGE_BYTES)
                     .forEach(asked::add);
-              });
+              }));
       long[] expected = Arrays.copyOf(columns[1], PROBES);
       assertArrayEquals(expected, probe(file, columns[0]));
       assertEquals(Set.of(), asked);

@@ -8,12 +8,19 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +44,26 @@ class RunListTest {
         files.add(file);
       }
       rows = any.merged(all, RowMerge.SET);
-      runs = RunList.of(seed % 4 == 0 ? fill(1 + rows.size() / 3) : files);
+      runs =
+          RunList.of(
+              seed % 4 == 0 ? fill(1 + rows.size() / 3) : seed % 4 == 1 ? byKeyRange() : files);
+    }
+
+    /** Neighbours share some keys, and some rows. */
+    private List<TableFile> byKeyRange() {
+      int column = any.schema.key().isEmpty() ? 0 : any.schema.key().getFirst();
+      List<List<Long>> rising =
+          rows.stream()
+              .sorted(Comparator.comparingLong(row -> row.isEmpty() ? 0L : row.get(column)))
+              .toList();
+      int step = 1 + rising.size() / 7;
+      List<TableFile> files = new ArrayList<>();
+      for (int first = 0; first < rising.size(); first += step) {
+        int end = Math.min(rising.size(), first + step + any.random.nextInt(step));
+        files.add(any.run(rising.subList(first, end)).open(any.symbols));
+      }
+      Collections.shuffle(files, any.random);
+      return files;
     }
 
     private List<TableFile> fill(int runRows) {
@@ -107,6 +133,38 @@ class RunListTest {
       matches = resumed;
     }
     return found;
+  }
+
+  @Test
+  void keysAreSoughtOnlyInTheRunsWhoseBoundsAdmitThem() {
+    SymbolDictionary symbols = new SymbolDictionary();
+    List<Type> types = List.of(Type.NUMBER);
+    List<TableFile> snapshots = new ArrayList<>();
+    for (long snapshot = 0; snapshot < 20; snapshot++) {
+      long[][] ids = {LongStream.range(0, 100 + snapshot % 3).toArray()};
+      long first = 1000 * snapshot;
+      Arrays.setAll(ids[0], at -> first + at);
+      snapshots.add(
+          TableImage.sorted(
+                  RowCursor.of(new RowBlock(types, ids, ids[0].length, symbols)),
+                  new RunSchema(types, List.of(0)),
+                  RowMerge.SET,
+                  new RunContext(new NativeMemory(), symbols))
+              .open(symbols));
+    }
+    RunList runs = RunList.of(snapshots.reversed());
+    assertEquals(snapshots, runs.runs());
+
+    long[][] keys = {{3005, 17_001, 3999, 3007}};
+    int[] ordinals = new int[4];
+    runs.find(keys, Arrays.stream(keys[0]).map(Hashing::ofOne).toArray(), 4, ordinals);
+    Matches matches = new Matches(4, 4);
+    matches.openGroups(runs, ordinals, 4);
+    assertEquals(3, matches.next());
+    long[] probes = new long[20];
+    probes[3] = 2;
+    probes[17] = 1;
+    assertArrayEquals(probes, snapshots.stream().mapToLong(TableFile::probes).toArray());
   }
 
   @Test

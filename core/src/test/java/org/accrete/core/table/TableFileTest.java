@@ -16,6 +16,7 @@ import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
 class TableFileTest {
@@ -143,7 +144,8 @@ class TableFileTest {
             .toArray();
     TableImage image = image(Arrays.stream(hashes).map(Hashing::invert).toArray());
     Part part = image.part(0, 0, 0);
-    LineReader body = new LineReader(part, image.bytes(), Footer.of(part, image.bytes()), _ -> {});
+    LineReader body =
+        new LineReader(part, image.bytes(), Footer.of(part, image.bytes()), Pager.NONE);
     RunHeader header = RunHeader.read(body);
     KeyDirectory directory =
         new KeyDirectory(
@@ -178,7 +180,7 @@ class TableFileTest {
             image.part(0, 0, 0),
             image.bytes(),
             symbols,
-            stretch -> asked.addAndGet(stretch.byteSize()));
+            new RecordingPager(stretch -> asked.addAndGet(stretch.byteSize())));
     RunList.of(List.of(file)).cursor(List.of(0, 12, 24), HashRange.ALL).drainTo((_, _) -> {});
     assertEquals(3.0 / 25, (double) asked.get() / file.bytes(), 0.001);
   }

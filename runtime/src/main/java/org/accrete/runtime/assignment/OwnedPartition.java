@@ -35,6 +35,7 @@ import org.accrete.runtime.recovery.CheckpointRestorer;
 import org.accrete.runtime.recovery.CheckpointSender;
 import org.accrete.runtime.recovery.SavedHistory;
 import org.accrete.runtime.recovery.SealLog;
+import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +112,7 @@ public final class OwnedPartition implements AutoCloseable {
       int number,
       ScratchBuffers shared,
       Memory memory) {
-    WorkingSet workingSet = new WorkingSet(memory);
+    WorkingSet workingSet = new WorkingSet(memory, assignment.partitionsOf(context.self()));
     return empty(context, assignment, number, shared, memory, workingSet)
         .map(empty -> {
           CheckpointRestorer restorer =
@@ -206,9 +207,7 @@ public final class OwnedPartition implements AutoCloseable {
         if (part.partitionAmong(assignment.orders.placement().size()) == number) {
           Optional<MemorySegment> open = context.parts().open(part);
           open.ifPresent(bytes -> {
-            files.add(
-                TableFile.open(
-                    part, bytes, assignment.symbols, context.memory().pager()::readAhead));
+            files.add(TableFile.open(part, bytes, assignment.symbols, context.memory().pager()));
             each.accept(part, bytes);
           });
           whole &= open.isPresent();
@@ -274,9 +273,14 @@ public final class OwnedPartition implements AutoCloseable {
     }
   }
 
-  /** The rows that a turn could deal with. */
+  /** The rows that a turn could deal with. Facts beyond the horizon earn none. */
   public long waiting(boolean mayFire) {
-    return partition.backlogs().rowsToMerge() + (mayFire ? partition.pending() : 0);
+    long notDue =
+        partition.firingSources().stream()
+            .filter(each -> !each.isDue())
+            .mapToLong(PendingFacts::count)
+            .sum();
+    return partition.backlogs().rowsToMerge() + (mayFire ? partition.pending() - notDue : 0);
   }
 
   public boolean pageIn() {

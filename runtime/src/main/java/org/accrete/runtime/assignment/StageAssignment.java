@@ -260,8 +260,12 @@ public final class StageAssignment {
 
   /** The fraction of all partitions that the node owns. */
   public double shareOf(NodeId node) {
+    return (double) partitionsOf(node) / owners.length;
+  }
+
+  int partitionsOf(NodeId node) {
     int place = placeOf(node, ELSEWHERE);
-    return (double) Arrays.stream(owners).filter(owner -> owner == place).count() / owners.length;
+    return (int) Arrays.stream(owners).filter(owner -> owner == place).count();
   }
 
   private int[] ownersAmongMembers() {

@@ -48,7 +48,7 @@ public final class Standby implements AutoCloseable {
     if (!assignment.prepareBroadcast(context)) {
       return Optional.empty();
     }
-    WorkingSet workingSet = new WorkingSet(memory);
+    WorkingSet workingSet = new WorkingSet(memory, assignment.partitionsOf(context.self()));
     return OwnedPartition.empty(context, assignment, stream.partition(), shared, memory, workingSet)
         .map(empty -> new Standby(context, stream, empty, workingSet));
   }

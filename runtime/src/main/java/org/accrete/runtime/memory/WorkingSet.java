@@ -21,6 +21,7 @@ public final class WorkingSet implements Memory {
   private static final long STEP_BYTES = 4 << 20;
 
   private final Memory memory;
+  private final int partitions;
   private final List<MemorySegment> tables = new ArrayList<>();
   private final SequencedSet<MemoryBlock> inside = new LinkedHashSet<>();
   private final SequencedSet<MemoryBlock> outside = new LinkedHashSet<>();
@@ -28,8 +29,11 @@ public final class WorkingSet implements Memory {
   private long bytes;
   private int tablesRead;
   private long position;
+  private volatile boolean byPage;
 
-  public WorkingSet(Memory memory) {
+  /** The node has so many partitions in all. */
+  public WorkingSet(Memory memory, int partitions) {
+    this.partitions = partitions;
     this.memory = memory;
   }
 
@@ -79,6 +83,20 @@ public final class WorkingSet implements Memory {
     outside.remove(block);
     bytes -= block.size();
     memory.free(block);
+  }
+
+  @Override
+  public long fairShareBytes() {
+    return pager().capacityBytes() / Math.max(1, partitions);
+  }
+
+  public void readByPage(boolean wanted) {
+    byPage = wanted;
+  }
+
+  @Override
+  public boolean isReadByPage() {
+    return byPage;
   }
 
   @Override

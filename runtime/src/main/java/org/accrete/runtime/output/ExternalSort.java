@@ -3,7 +3,6 @@ package org.accrete.runtime.output;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.memory.Reservation;
-import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
@@ -44,7 +43,8 @@ public final class ExternalSort implements AutoCloseable {
   /** The rows that have been added, in order, for as long as this is open. */
   public RowCursor sorted(RowMerge merge) {
     List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
-    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
+    cursors.addAll(
+        RunMerger.cursorsOf(runs.stream().map(run -> run.open(context.symbols())).toList()));
     return RunMerger.merge(cursors, schema, merge, context);
   }
 

@@ -94,7 +94,9 @@ record PartBuilder(RunContext context, Optional<PiecewiseReduction.Pieces> piece
     List<Integer> columns = IntStream.range(0, facts.width()).boxed().toList();
     List<RowCursor> cursors = new ArrayList<>(List.of(facts));
     for (StoredRun run : runs) {
-      cursors.add(RunList.of(List.of(run.open(context.symbols()))).cursor(columns, HashRange.ALL));
+      TableFile file = run.open(context);
+      file.shareReadAhead(runs.size());
+      cursors.add(RunList.of(List.of(file)).cursor(columns, HashRange.ALL));
     }
     return RunMerger.merge(cursors, schema.unstamped(), schema.merge(), context);
   }

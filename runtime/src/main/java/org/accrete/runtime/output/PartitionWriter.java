@@ -14,7 +14,6 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
-import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
@@ -301,7 +300,7 @@ public final class PartitionWriter implements RunFlusher {
 
   private RowCursor merge(Store store, List<StoredRun> runs, Optional<RunSorter> buffer) {
     List<RowCursor> cursors = new ArrayList<>();
-    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
+    cursors.addAll(RunMerger.cursorsOf(runs.stream().map(run -> run.open(context)).toList()));
     buffer.ifPresent(rows -> cursors.add(rows.sorted(RowMerge.ALL)));
     return RunMerger.merge(cursors, schemaOf(store), RowMerge.SET, context);
   }

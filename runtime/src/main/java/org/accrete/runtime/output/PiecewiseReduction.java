@@ -149,7 +149,7 @@ final class PiecewiseReduction implements AutoCloseable {
     if (next != null && next.piece.firstGroup() == groups) {
       isSkipping = true;
       flush();
-      next.run.open(context.symbols()).cursor(HashRange.ALL).drainTo(this::emit);
+      next.run.open(context).cursor(HashRange.ALL).drainTo(this::emit);
     }
     return isSkipping;
   }

@@ -48,7 +48,10 @@ public record StreamedPart(
             partsOf(table)
                 .map(part ->
                     TableFile.open(
-                        part, Objects.requireNonNull(inputs.get(part)), context.symbols()))
+                        part,
+                        Objects.requireNonNull(inputs.get(part)),
+                        context.symbols(),
+                        context.memory().pager()))
                 .toList();
     if (!broadcast.areReady() || !broadcast.hold()) {
       throw new IllegalStateException("this node lacks the broadcast tables");

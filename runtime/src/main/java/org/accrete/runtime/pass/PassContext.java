@@ -73,7 +73,7 @@ public record PassContext(
   }
 
   TableFile open(Part part, MemorySegment bytes, SymbolDictionary symbols) {
-    return TableFile.open(part, bytes, symbols, memory.pager()::readAhead);
+    return TableFile.open(part, bytes, symbols, memory.pager());
   }
 
   /** Runs a step at the pass's expense. What a sound node may meet goes to {@code failed}. */

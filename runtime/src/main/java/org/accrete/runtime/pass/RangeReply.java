@@ -74,6 +74,13 @@ final class RangeReply extends Reply<RangeReply.Range> {
                 stretch.file(), part -> context.open(part, stretch.bytes(), symbols.dictionary()));
         long rowBytes = Math.ceilDiv(stretch.file().bytes(), stretch.file().rows());
         int most = Math.clamp(mostBytes / rowBytes, 1, vectorRows);
+        // The next answer's rows come from the disk while this one is on its way.
+        file.expectRows(
+            stretch.start() + position - first,
+            (int)
+                Math.min(
+                    end - position,
+                    2 * Math.min(context.limits().stepRows(), mostBytes / rowBytes)));
         while (position < end && !isFull()) {
           int count =
               read(file, stretch.start() + position - first, Math.min(most, end - position));

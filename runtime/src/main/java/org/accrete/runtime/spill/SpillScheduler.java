@@ -53,6 +53,8 @@ public final class SpillScheduler implements AutoCloseable {
   private final Deque<OwnedPartition> queue;
 
   private boolean begun;
+  private boolean hasEverBegun;
+  private boolean worksInPlace;
   private @Nullable PartitionResidency residency;
 
   public SpillScheduler(
@@ -73,20 +75,28 @@ public final class SpillScheduler implements AutoCloseable {
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     queue = new ArrayDeque<>(ownedPartitions);
     pagedProbes =
-        new PagedProbes(context.memory().pager(), context.workers(), fragmentedPlan, partitions);
+        new PagedProbes(
+            context.memory().pager(), context.workers(), fragmentedPlan, ownedPartitions);
   }
 
-  /** See {@link PagedProbes#onWave}. */
-  public void onWave(long circulatingRows) {
-    pagedProbes.onWave(begun ? Long.MAX_VALUE : circulatingRows);
+  /** Turns end when a recursion can do without them. See {@link PagedProbes#onWave}. */
+  public void onWave(long circulatingRows, boolean isSealing) {
+    pagedProbes.onWave(circulatingRows);
+    worksInPlace = pagedProbes.worksInPlace() && !isSealing;
+    if (begun && worksInPlace) {
+      endResidency();
+      begun = false;
+    }
   }
 
-  /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
+  /** Says whether the partitions take turns. */
   public boolean beginIfShort() {
-    boolean onlyRereads = pagedProbes.isInUse() && context.memory().pager().isThrashing();
-    if (!begun && !onlyRereads && isShort()) {
+    if (!begun && !worksInPlace && isShort()) {
       begun = true;
-      LOG.log(Level.INFO, "memory is short, so partitions take turns in " + title);
+      LOG.log(
+          hasEverBegun ? Level.DEBUG : Level.INFO,
+          "memory is short, so partitions take turns in " + title);
+      hasEverBegun = true;
     }
     return begun;
   }

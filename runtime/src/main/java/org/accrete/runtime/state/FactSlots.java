@@ -24,6 +24,7 @@ final class FactSlots implements AutoCloseable {
   private final Memory memory;
   private final Memory cacheMemory;
   private final int keys;
+  private final int segmentKeys;
   private final int capacity;
   private final boolean dense;
   private final SlotArrays slots;
@@ -42,12 +43,16 @@ final class FactSlots implements AutoCloseable {
   @SuppressWarnings("unused")
   private int touched;
 
-  /** It has no slots until it is {@link #grown}. */
-  FactSlots(Memory memory, Memory cacheMemory, int keys) {
-    this(memory, cacheMemory, keys, 0);
+  /**
+   * It has no slots until it is {@link #grown}. If {@code segmentKeys} is not 0, facts tend to come
+   * within stretches of so many keys.
+   */
+  FactSlots(Memory memory, Memory cacheMemory, int keys, int segmentKeys) {
+    this(memory, cacheMemory, keys, segmentKeys, 0);
   }
 
-  private FactSlots(Memory memory, Memory cacheMemory, int keys, int capacity) {
+  private FactSlots(Memory memory, Memory cacheMemory, int keys, int segmentKeys, int capacity) {
+    this.segmentKeys = segmentKeys;
     this.cacheMemory = cacheMemory;
     this.memory = memory;
     this.keys = keys;
@@ -78,7 +83,11 @@ final class FactSlots implements AutoCloseable {
     long hashed = Long.highestOneBit(2L * (size + more) - 1) * 2;
     FactSlots copy =
         new FactSlots(
-            memory, cacheMemory, keys, hashed > keys / KEYS_PER_HASHED_SLOT ? keys : (int) hashed);
+            memory,
+            cacheMemory,
+            keys,
+            segmentKeys,
+            hashed > keys / KEYS_PER_HASHED_SLOT ? keys : (int) hashed);
     try {
 
       copy.owners.reserveInts(copy.dense ? 0 : copy.capacity);
@@ -87,6 +96,9 @@ final class FactSlots implements AutoCloseable {
       int[] moving = new int[Math.min(capacity, RowList.BLOCK_ROWS) + 1];
       for (int from = 0; from < capacity; from += RowList.BLOCK_ROWS) {
         moveTo(copy, moving, list(from, Math.min(capacity, from + RowList.BLOCK_ROWS), moving, 0));
+      }
+      if (copy.dense && SlotCache.holdsASegmentInPlaceOf(keys, segmentKeys, cacheMemory)) {
+        copy.slots.pageOut();
       }
     } catch (RuntimeException e) {
       copy.close();
@@ -155,7 +167,7 @@ final class FactSlots implements AutoCloseable {
   /** Overlaps the cache misses of these keys' slots. */
   void prefetch(int[] wanted, int count) {
     if (cache == null && dense && !shared && slots.isSpilled()) {
-      cache = new SlotCache(slots, capacity, cacheMemory);
+      cache = new SlotCache(slots, capacity, segmentKeys, cacheMemory);
     }
     if (cache != null) {
       cache.load(wanted, count);

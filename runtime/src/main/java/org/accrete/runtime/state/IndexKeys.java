@@ -29,6 +29,11 @@ public final class IndexKeys {
     return index.groups();
   }
 
+  /** See {@link RunList#keysInARange}. */
+  int keysInARange() {
+    return index.keysInARange();
+  }
+
   /** Gives the number of each of the store's rows, or {@link TableFile#ABSENT}. */
   void find(long[][] columns, int count, long[] hashes, int[] numbers) {
     for (int i = 0; i < inKeyOrder.length; i++) {

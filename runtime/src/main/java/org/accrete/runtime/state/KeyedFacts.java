@@ -51,7 +51,12 @@ final class KeyedFacts implements AutoCloseable {
     indexKeys =
         index.filter(keys -> keys.count() > 0 && keys.count() <= Rows.MAX_ROWS).orElse(null);
     indexed = indexKeys == null ? 0 : indexKeys.count();
-    slots = new FactSlots(scratch.factMemory, scratch.memory, indexed);
+    slots =
+        new FactSlots(
+            scratch.factMemory,
+            scratch.memory,
+            indexed,
+            indexKeys == null ? 0 : indexKeys.keysInARange());
     dirtySlots = new DirtyBitmap(scratch.memory);
     rows = new Rows(scratch.factMemory, width);
     hashIndex = new RowHashIndex(rows, keyWidth, scratch);

@@ -78,6 +78,10 @@ final class SlotArrays implements AutoCloseable {
     slots.replaceHighHalves(at.slots, count, expected, stamp, at.words);
   }
 
+  void pageOut() {
+    slots.pageOut();
+  }
+
   boolean isSpilled() {
     return slots.isSpilled() || highHalves.isSpilled() || ages.isSpilled();
   }

@@ -10,6 +10,9 @@ import org.accrete.core.table.KeyColumns;
  * verified or checksummed, and a fact has a dozen between its arrival and its firing. With the
  * cache it has one write, since a bitmap says that its slot was free.
  *
+ * <p>If the index is in segments that a recursion passes one after another, the cache holds a whole
+ * segment's slots. They are written back a page at a time, as the next segment displaces them.
+ *
  * <p>Invariant: a slot that is cached is up to date only here. The bit of any other is set if it is
  * in use. Only {@link #load} moves slots, so an access that misses goes to the spilled arrays.
  */
@@ -22,6 +25,12 @@ final class SlotCache implements AutoCloseable {
   /** The processor must keep the addresses of their pages between touching and using them. */
   private static final int LOADED_AT_ONCE = 64;
 
+  private static final int SLOTS_PER_PAGE = 512;
+
+  /** With its tag. */
+  private static final int ENTRY_BYTES = 12;
+
+  private final boolean holdsASegment;
   private final SlotArrays entries;
   private final SlotArrays spilled;
   private final int mask;
@@ -36,9 +45,11 @@ final class SlotCache implements AutoCloseable {
   @SuppressWarnings("unused")
   private int touched;
 
-  SlotCache(SlotArrays spilled, int slots, Memory memory) {
+  SlotCache(SlotArrays spilled, int slots, int segmentSlots, Memory memory) {
     this.spilled = spilled;
-    int wanted = Math.max(slots / SLOTS_PER_ENTRY, Math.min(slots / 4, LEAST_ENTRIES));
+    holdsASegment = hasRoomFor(segmentSlots, memory);
+    int usual = Math.max(slots / SLOTS_PER_ENTRY, Math.min(slots / 4, LEAST_ENTRIES));
+    int wanted = Math.max(usual, holdsASegment ? segmentSlots : 0);
     mask = (1 << KeyColumns.bitsFor(wanted)) - 1;
     tags = new NativeArray(memory);
     used = new NativeArray(memory);
@@ -57,6 +68,17 @@ final class SlotCache implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** Whether slots that cannot all stay in memory should leave it to such a cache. */
+  static boolean holdsASegmentInPlaceOf(int slots, int segmentSlots, Memory memory) {
+    return hasRoomFor(segmentSlots, memory) && (long) slots * Long.BYTES > memory.fairShareBytes();
+  }
+
+  private static boolean hasRoomFor(int segmentSlots, Memory memory) {
+    return segmentSlots > 0
+        && (long) ENTRY_BYTES << KeyColumns.bitsFor(segmentSlots)
+            <= memory.fairShareBytes() / 3 * 2;
   }
 
   long value(int slot) {
@@ -160,6 +182,10 @@ final class SlotCache implements AutoCloseable {
 
   private void load(int slot) {
     int entry = slot & mask;
+    if (holdsASegment && tags.getInt(entry) < 0) {
+      int first = ~tags.getInt(entry) & -SLOTS_PER_PAGE;
+      writeBack(first, first + SLOTS_PER_PAGE);
+    }
     writeBack(entry);
     if (usedBit(slot) == 0) {
       entries.clear(entry);

@@ -92,7 +92,7 @@ final class SlotImage implements AutoCloseable {
   }
 
   void restore(StoredRun run) {
-    toLoad.add(run.open(flusher.context().symbols()));
+    toLoad.add(run.open(flusher.context()));
     nextNumber = Math.max(nextNumber, run.part().ordinal() - TemporaryRuns.ordinal(0) + 1);
   }
 

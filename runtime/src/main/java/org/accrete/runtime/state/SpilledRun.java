@@ -66,8 +66,7 @@ final class SpilledRun implements AutoCloseable {
       RunContext context = flusher.context();
       filter =
           stored.thenApplyAsync(
-              run -> KeyFilter.of(run.open(context.symbols()), context.memory().cold()),
-              flusher.compute());
+              run -> KeyFilter.of(run.open(context), context.memory().cold()), flusher.compute());
     }
   }
 
@@ -106,7 +105,7 @@ final class SpilledRun implements AutoCloseable {
   /** Only once it has been written. */
   private TableFile file() {
     if (file == null) {
-      file = stored.resultNow().open(flusher.context().symbols());
+      file = stored.resultNow().open(flusher.context());
       rows = file.rows();
     }
     return file;

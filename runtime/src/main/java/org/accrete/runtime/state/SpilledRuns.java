@@ -123,7 +123,8 @@ final class SpilledRuns implements AutoCloseable {
         () -> {
           List<RowCursor> cursors = new ArrayList<>();
           for (int i = 0; i < inputs.size(); i++) {
-            TableFile file = inputs.get(i).stored.resultNow().open(context.symbols());
+            TableFile file = inputs.get(i).stored.resultNow().open(context);
+            file.shareReadAhead(inputs.size());
             cursors.add(new LiveFacts(file.cursor(HashRange.ALL), scans.get(i), schema.ranks()));
           }
           RowCursor merged = RunMerger.merge(cursors, schema.stamped(), RowMerge.ALL, context);

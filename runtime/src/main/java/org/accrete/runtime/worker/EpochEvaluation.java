@@ -438,7 +438,7 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
-    spillScheduler.onWave(wave.circulatingRows());
+    spillScheduler.onWave(wave.circulatingRows(), wave.phase() == StageProgress.Phase.SEALING);
     boolean boundsRanks = wave.horizon() != Long.MAX_VALUE;
     if (flushPolicy.isDueAtWave(
         wave.circulatingRows(), boundsRanks, outbox.rowsSinceFlush(), nowNanos)) {
@@ -468,7 +468,7 @@ final class EpochEvaluation implements AutoCloseable {
             || awaitsTurn
             || spillScheduler.isFull()
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
-    long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores();
+    long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores() + rowsToMerge();
     return new EvaluationStatus(
         pending(), circulating, replay.redoneEpoch(), frontier, holdsBatches);
   }
@@ -478,22 +478,22 @@ final class EpochEvaluation implements AutoCloseable {
     return spillScheduler.beginIfShort();
   }
 
-  /**
-   * Partitions that take turns in memory must make the most of each, so nothing holds them back.
-   */
+  /** Partitions that take turns in memory must make the most of each, so no centre is held back. */
   private FrontierStats pace(Wave wave) {
     boolean inTurns = spillScheduler.hasBegun();
-    FrontierStats sinceLastWave =
-        deltaScheduler.setHorizon(inTurns ? Long.MAX_VALUE : wave.horizon());
+    FrontierStats sinceLastWave = deltaScheduler.setHorizon(wave.horizon());
     long shortfall = deltaScheduler.admitCentres(inTurns || wave.admitsCentres());
     long inTransit = outbox.rowsSentLessReceived();
-    return inTurns ? FrontierStats.NONE : sinceLastWave.withShortfall(shortfall - inTransit);
+    return sinceLastWave.withShortfall(inTurns ? 0 : shortfall - inTransit);
   }
 
   /** The facts that wait to be fired, and the rows that wait to be merged. */
   private long pending() {
-    return deltaScheduler.pending()
-        + partitions.stream().mapToLong(partition -> partition.backlogs().rowsToMerge()).sum();
+    return deltaScheduler.pending() + rowsToMerge();
+  }
+
+  private long rowsToMerge() {
+    return partitions.stream().mapToLong(partition -> partition.backlogs().rowsToMerge()).sum();
   }
 
   private void updateReplayProgress() {

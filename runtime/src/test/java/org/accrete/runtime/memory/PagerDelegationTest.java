@@ -32,6 +32,6 @@ class PagerDelegationTest {
             return pager;
           }
         };
-    assertSame(pager, new WorkingSet(MemoryPool.of(node).child()).pager());
+    assertSame(pager, new WorkingSet(MemoryPool.of(node).child(), 1).pager());
   }
 }

@@ -137,7 +137,13 @@ final class ArrangementTest implements RunFlusher {
     mergeSome(2 * BUFFER_ROWS);
 
     RunSorter all = new RunSorter(SCHEMA, context);
-    store.flushAll().join().forEach(run -> run.open(symbols).cursor(HashRange.ALL).drainTo(all));
+    store
+        .flushAll()
+        .join()
+        .forEach(run ->
+            run.open(new RunContext(new NativeMemory(), symbols))
+                .cursor(HashRange.ALL)
+                .drainTo(all));
     CompletableFuture<StoredRun> part = new CompletableFuture<>();
     store.replaceRunsBy(part);
     mergeSome(BUFFER_ROWS);
@@ -210,7 +216,7 @@ final class ArrangementTest implements RunFlusher {
 
   private Set<List<Long>> rows() {
     return store.flushAll().join().stream()
-        .map(run -> run.open(symbols))
+        .map(run -> run.open(new RunContext(new NativeMemory(), symbols)))
         .map(file -> file.read(0, file.rows()))
         .flatMap(block ->
             IntStream.range(0, block.rows())

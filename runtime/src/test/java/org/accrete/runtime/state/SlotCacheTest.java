@@ -19,9 +19,18 @@ final class SlotCacheTest {
 
   @Test
   void spilledSlotsReadAsThoseInMemoryDo() {
+    compareWithSlotsInMemory(0);
+  }
+
+  @Test
+  void soDoThoseThatAreWrittenBackByThePage() {
+    compareWithSlotsInMemory(KEYS / 5);
+  }
+
+  private void compareWithSlotsInMemory(int segmentKeys) {
     Random random = new Random(1);
-    FactSlots expected = new FactSlots(plain, plain, KEYS).grown(KEYS);
-    FactSlots cached = new FactSlots(spilling, plain, KEYS).grown(KEYS);
+    FactSlots expected = new FactSlots(plain, plain, KEYS, 0).grown(KEYS);
+    FactSlots cached = new FactSlots(spilling, plain, KEYS, segmentKeys).grown(KEYS);
     for (int round = 0; round < 3_000; round++) {
       int[] keys = random.ints(8, 0, Math.min(KEYS, round + 1)).toArray();
       boolean loads = random.nextBoolean();

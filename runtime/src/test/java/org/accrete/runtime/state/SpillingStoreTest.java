@@ -309,7 +309,13 @@ final class SpillingStoreTest {
     List<List<Long>> all = new ArrayList<>();
     RowList.Sink sink = (columns, count) -> all.addAll(rows(columns, count));
     store.memtableFacts().forEachBlock(0, sink);
-    store.runs().join().forEach(run -> run.open(symbols).cursor(HashRange.ALL).drainTo(sink));
+    store
+        .runs()
+        .join()
+        .forEach(run ->
+            run.open(new RunContext(new NativeMemory(), symbols))
+                .cursor(HashRange.ALL)
+                .drainTo(sink));
     return bestOf(all);
   }
 

@@ -61,7 +61,8 @@ public record PartMerger(PartFiles files, Memory memory, Chunking chunking, RunL
     RunContext context = new RunContext(memory, new SymbolDictionary(), limits);
     List<TableFile> opened =
         runs.entrySet().stream()
-            .map(run -> TableFile.open(run.getKey(), run.getValue(), context.symbols()))
+            .map(run ->
+                TableFile.open(run.getKey(), run.getValue(), context.symbols(), memory.pager()))
             .toList();
     RunSchema schema = opened.getFirst().schema();
     if (schema.types().contains(Type.SYMBOL)) {

@@ -213,6 +213,11 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
+  public boolean isReadingDisk() {
+    return pressure.isReadingDisk(spilledBytes());
+  }
+
+  @Override
   public void readAhead(MemorySegment mapped) {
     long start = mapped.address() & -Libc.PAGE_BYTES;
     Libc.readAhead(start, mapped.address() + mapped.byteSize() - start);

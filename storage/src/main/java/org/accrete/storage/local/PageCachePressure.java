@@ -28,7 +28,15 @@ final class PageCachePressure {
 
   private static final int PAGE_BYTES = 4096;
 
+  /** The node counts as reading its disk for so many looks after one that found so many bytes. */
+  private static final int READING_LOOKS = 40;
+
+  private static final long READING_BYTES = 1 << 20;
+
   private final LongSupplier makeRoom;
+  private volatile boolean reading;
+  private long readBytes;
+  private int readingLooks;
   private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private volatile boolean thrashing;
@@ -59,6 +67,18 @@ final class PageCachePressure {
     return bytes <= roomBytes;
   }
 
+  boolean isReadingDisk(long spilledBytes) {
+    lookIfDue(spilledBytes);
+    return reading;
+  }
+
+  synchronized void noteReads(long bytesSoFar) {
+    readingLooks =
+        bytesSoFar - readBytes >= READING_BYTES ? READING_LOOKS : Math.max(0, readingLooks - 1);
+    readBytes = bytesSoFar;
+    reading = readingLooks > 0;
+  }
+
   private void lookIfDue(long spilledBytes) {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextLookNanos >= 0) {
@@ -78,6 +98,7 @@ final class PageCachePressure {
         wantsRoom = false;
         var _ = makeRoom.getAsLong();
       }
+      noteReads(KernelMemoryStats.readBytes());
       judge(
           KernelMemoryStats.majorFaults(),
           KernelMemoryStats.refaults(),
