@@ -42,7 +42,22 @@ The other two builders were not run at that size. For the history, 2,000 haloes 
 | `gadget4-trees` | 3.9 to 5.3 s | 3.0 to 3.5 s | 62,000 to 66,000; 63,000 to 67,000 |
 
 The ninth ran afresh, and its joins are left out: the catalogue passed 16,384 rows, below which nothing is kept. So small a refresh is no quicker than a fresh save, which took 1.6 and 3.9 s.
-900 real appends were not tried. `merger-rates` on 40,000 haloes ran afresh because `primary_time` had not been kept, and the cause of that was not looked for.
+900 real appends were not tried.
+
+### Why `merger-rates` runs afresh
+On 40,000 haloes it said that `primary_time` had not been kept. That recurs with 420 haloes in each of 96 snapshots, and the cause is that each refresh is optimised anew.
+A relation that a pass makes is known by its definition (`SavedIdentities`), so it has no former rows if the pass chose otherwise last time. Here two passes are near their thresholds:
+
+| run | `magic-sets` restricts `primary_time` | `sort-for-nearest` applies | said not to be kept |
+| --- | --- | --- | --- |
+| the save | yes | no | |
+| first refresh | yes | yes | values and bounds of restricted `primary_time` |
+| second | yes | no | restricted `primary_time` |
+| third | no | yes | values and bounds of `primary_time` |
+
+**This is not mended.** The remedy is to record those choices with the save, and to repeat them for as long as a refresh continues. That alone would not help this program.
+With 2,100 haloes in each of 20 snapshots the plans were the same, and all three refreshes still ran afresh, since it traces its trees from the last snapshot's haloes and names each branch by its last halo.
+It would also have to name a branch by its first halo, which no new snapshot changes.
 
 ## Options that lost
 - **Running the deltas as a small query,** on one node in memory. It was weighed, not built. The delta rules are chosen by which deltas turn out empty, so one plan for all of them would have many times the clauses.
