@@ -20,6 +20,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [the flood](decisions/flood.md) | Components by growing cells along an index, and what eight machines showed |
 | [broadcast cells](decisions/broadcast-cells.md) | Labelling vertices where they lie, and when grouping them is still needed |
 | [large cells](decisions/large-cells.md) | Narrow floods, so that 200 machines can broadcast their cells, and a design for what is left |
+| [after the flood](decisions/answers-by-label.md) | Group an answer of components by label, and borrow the tables that every node reads |
 | [a flood's width](decisions/flood-width.md) | Narrowing as keys run out, a slow start, filtering contacts by a sample, and random directions |
 | [fewer misses](decisions/fewer-misses.md) | A table of keys in one cache line, slots by the vector, and what short memory still costs a flood |
 | [the deep graph](decisions/deep-graph.md) | Components by vertex elimination, and state as large as the input |

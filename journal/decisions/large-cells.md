@@ -76,6 +76,8 @@ Elimination can go once the later levels find components by the cells' own numbe
 
 ## What is left
 
+[A later page](answers-by-label.md) takes up the answer, the uniting and the lost seconds.
+
 | bytes an edge, counted | now | how to lower it | then |
 | --- | --- | --- | --- |
 | offers, through relays | 22 | Store each target as a partition and an ordinal: 25 bits for 54. | 15 |
