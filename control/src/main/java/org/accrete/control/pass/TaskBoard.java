@@ -293,7 +293,18 @@ final class TaskBoard {
 
   /** Whether it is slow, or is a long one that takes over half as long again as most. */
   boolean lags(Attempt attempt) {
-    return takesOver(usualMakingMillis < LONG_TASK_MILLIS ? SLOW_FACTOR : LAGGING_FACTOR, attempt);
+    return takesOver(hasLongTasks() ? LAGGING_FACTOR : SLOW_FACTOR, attempt);
+  }
+
+  /** Whether a long task's part has waited for its copies for half as long as making one takes. */
+  boolean awaitsLateCopy(Attempt attempt) {
+    return hasLongTasks()
+        && attempt.status.step() == Step.COPYING
+        && attempt.heardMillis - attempt.stepBeganMillis > usualMakingMillis / 2;
+  }
+
+  private boolean hasLongTasks() {
+    return usualMakingMillis >= LONG_TASK_MILLIS && Double.isFinite(usualMakingMillis);
   }
 
   private boolean takesOver(double factor, Attempt attempt) {
@@ -312,8 +323,10 @@ final class TaskBoard {
       return attempt.heardMillis - attempt.beganMillis >= LEAST_OVERDUE_MILLIS;
     }
     long ageMillis = nowMillis - attempt.stepBeganMillis;
+    // The node that a late copy waits for would take the task, and only fall further behind.
+    int times = awaitsLateCopy(attempt) ? 6 : 2;
     return (lags(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
-        || (finished > 0 && ageMillis > 2 * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));
+        || (finished > 0 && ageMillis > times * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));
   }
 
   /** How much of the pass is done, from 0 to 1. */

@@ -90,10 +90,13 @@ final class TaskDealer {
       return false;
     }
     // A small cluster cannot do without a node that is only somewhat slow.
-    if (ClusterSize.isSmall(state.view().live().size())
-        ? board.isSlow(attempt)
-        : board.lags(attempt)) {
+    boolean isSmall = ClusterSize.isSmall(state.view().live().size());
+    NodeId owner = state.view().placement().get(partition).owner();
+    if (isSmall ? board.isSlow(attempt) : board.lags(attempt)) {
       slowAtMillis.put(node, nowMillis);
+    } else if (!isSmall && !owner.equals(node) && board.awaitsLateCopy(attempt)) {
+      // An owner has no stand-in, so it takes its copies before any further task.
+      slowAtMillis.put(owner, nowMillis);
     }
     if (!board.isSlow(attempt)) {
       return false;
