@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.StoredNames;
@@ -27,38 +26,34 @@ public final class ClusteringPlanner {
   /** In the place of a column, leaves the choice to {@link Layouts}. */
   public static final int DEFAULT_KEY = -1;
 
-  /** Each store of a stage has buffers for every partition. */
-  private static final int COLUMNS_PER_STAGE = 64;
-
   private ClusteringPlanner() {}
 
-  /** {@code keys} gives the position of each stored relation's key. */
-  public static NextAction next(Map<String, Integer> keys, PlanningContext context) {
-    Map<String, Index> indexes = new TreeMap<>();
-    for (Map.Entry<String, Integer> each : keys.entrySet()) {
-      String relation = each.getKey();
-      List<Table> rows =
-          Objects.requireNonNull(context.stored().get(StoredNames.toCluster(relation)));
-      List<Table> removed = context.tombstonesOf(rows.getFirst());
-      if (!removed.isEmpty()) {
-        Worklist worklist = new Worklist(context);
-        String live = defineDifference(relation, rows, removed, worklist);
-        if (worklist.need(live).isEmpty()) {
-          StageBuilder stage = worklist.stage();
-          return new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
-        }
-        rows = List.of(context.table(live));
+  /** {@code key} is the position of the stored relation's key. */
+  public static NextAction next(String relation, int key, PlanningContext context) {
+    List<Table> rows =
+        Objects.requireNonNull(context.stored().get(StoredNames.toCluster(relation)));
+    List<Table> removed = context.tombstonesOf(rows.getFirst());
+    if (!removed.isEmpty()) {
+      Worklist worklist = new Worklist(context);
+      String live = defineDifference(relation, rows, removed, worklist);
+      if (worklist.need(live).isEmpty()) {
+        return run(worklist.stage());
       }
-      indexes.put(
-          relation,
-          indexOf(
-              relation,
-              rows,
-              context.stored().getOrDefault(StoredNames.rest(relation), List.of()),
-              each.getValue(),
-              context));
+      rows = List.of(context.table(live));
     }
-    return build(indexes, context);
+    List<Table> rest = context.stored().getOrDefault(StoredNames.rest(relation), List.of());
+    Index index = indexOf(relation, rows, rest, key, context);
+    Table built = context.sealed().get(index.name());
+    if (built != null) {
+      return new NextAction.Done(Map.of(relation, built));
+    }
+    StageBuilder stage = new StageBuilder();
+    stage.build(index);
+    return run(stage);
+  }
+
+  private static NextAction run(StageBuilder stage) {
+    return new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
   }
 
   private static String defineDifference(
@@ -70,27 +65,6 @@ public final class ClusteringPlanner {
     Clause live =
         Clause.difference("rows of " + relation, all.name(), List.of(dead.name()), all.types());
     return worklist.define(Definition.of(Merge.SET, List.of(live)).stored());
-  }
-
-  private static NextAction build(Map<String, Index> indexes, PlanningContext context) {
-
-    Map<String, Table> answers = new TreeMap<>();
-    StageBuilder stage = new StageBuilder();
-    double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
-    int columns = 0;
-    for (Map.Entry<String, Index> each : indexes.entrySet()) {
-      Index index = each.getValue();
-      Table built = context.sealed().get(index.name());
-      if (built != null) {
-        answers.put(each.getKey(), built);
-      } else if (columns < COLUMNS_PER_STAGE && stage.hasRoomFor(index, memoryBytes)) {
-        stage.build(index);
-        columns += 1 + index.columns().size();
-      }
-    }
-    return columns == 0
-        ? new NextAction.Done(answers)
-        : new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
   }
 
   /**

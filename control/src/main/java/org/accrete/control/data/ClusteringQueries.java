@@ -20,8 +20,8 @@ public interface ClusteringQueries {
       List<Long> removed,
       Optional<Integer> key) {}
 
-  /** Returns the query's id. Its answers will have the names of the relations. */
-  long startClustering(Caller owner, String title, List<Job> jobs);
+  /** Returns the query's id. Its answer will have the name of the relation. */
+  long startClustering(Caller owner, String title, Job job);
 
   /** Cancels the query, if it is running. */
   void stopClustering(long query);

@@ -13,8 +13,8 @@ import org.accrete.core.query.QueryState;
 
 /** Follows the {@link ClusteringQueries} of rewrites. Query 0 stands for none. */
 record Clusterings(Catalogue state, ClusteringQueries queries, CatalogueGc catalogueGc) {
-  long start(Caller owner, String title, List<ClusteringQueries.Job> jobs) {
-    return jobs.isEmpty() ? 0 : queries.startClustering(owner, title, jobs);
+  long start(Caller owner, String title, ClusteringQueries.Job job) {
+    return queries.startClustering(owner, title, job);
   }
 
   boolean isRunning(long query) {

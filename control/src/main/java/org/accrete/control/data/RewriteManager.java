@@ -211,13 +211,12 @@ public final class RewriteManager {
     return clusterings.start(
         new Caller(dataset.owner(), false),
         "conversion of " + dataset.name(),
-        List.of(
-            new ClusteringQueries.Job(
-                relation.name(),
-                segments.stream().filter(relation.tables()::contains).toList(),
-                rest,
-                relation.removed(),
-                relation.clusterBy())));
+        new ClusteringQueries.Job(
+            relation.name(),
+            segments.stream().filter(relation.tables()::contains).toList(),
+            rest,
+            relation.removed(),
+            relation.clusterBy()));
   }
 
   /** Large rewrites take turns, and all of them wait for repair and leave half of the free disk. */

@@ -116,7 +116,8 @@ record CompiledQuery(
   /** Asks the planner, which can take a while. */
   NextAction next(QueryRequest request, PlanningContext context, LogicalPlanCache cache) {
     if (!request.clusterKeys().isEmpty()) {
-      return ClusteringPlanner.next(request.clusterKeys(), context);
+      Map.Entry<String, Integer> key = request.clusterKeys().entrySet().iterator().next();
+      return ClusteringPlanner.next(key.getKey(), key.getValue(), context);
     }
     return Planner.next(program, context, cache);
   }

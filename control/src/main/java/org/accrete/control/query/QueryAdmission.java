@@ -86,7 +86,7 @@ final class QueryAdmission {
     return run.admitted;
   }
 
-  /** Loads have places of their own, since a query may hold its place for hours. */
+  /** Rewrites have places of their own, since a query may hold its place for hours. */
   private static boolean admitClustering(
       ActiveQuery run, boolean heavy, Collection<ActiveQuery> runs) {
     List<ActiveQuery> alike =

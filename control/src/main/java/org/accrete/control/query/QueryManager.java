@@ -212,19 +212,15 @@ public final class QueryManager implements ClusteringQueries {
   }
 
   @Override
-  public long startClustering(Caller owner, String title, List<Job> jobs) {
+  public long startClustering(Caller owner, String title, Job job) {
     Map<String, List<Long>> stored = new TreeMap<>();
-    Map<String, Integer> keys = new TreeMap<>();
-
-    for (Job job : jobs) {
-      stored.put(StoredNames.toCluster(job.relation()), job.tables());
-      stored.put(StoredNames.rest(job.relation()), job.rest());
-      if (!job.removed().isEmpty()) {
-        stored.put(StoredNames.removed(state.sourceOf(job.tables().getFirst())), job.removed());
-      }
-      keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
+    stored.put(StoredNames.toCluster(job.relation()), job.tables());
+    stored.put(StoredNames.rest(job.relation()), job.rest());
+    if (!job.removed().isEmpty()) {
+      stored.put(StoredNames.removed(state.sourceOf(job.tables().getFirst())), job.removed());
     }
-    QueryRequest request = QueryRequest.clustering(title, keys);
+    int key = job.key().orElse(ClusteringPlanner.DEFAULT_KEY);
+    QueryRequest request = QueryRequest.clustering(title, Map.of(job.relation(), key));
     return add(
         owner,
         request,

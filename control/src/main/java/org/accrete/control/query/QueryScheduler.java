@@ -473,7 +473,7 @@ final class QueryScheduler {
 
   private void complete(ActiveQuery run, NextAction.Done done) {
     stages.requireCopies(done.tables());
-    // A load or a rewrite waits for those of its own query.
+    // A rewrite waits for those of its own query.
     boolean awaitsLastCopy =
         !run.submission.isClustering()
             && lastCopies.areUnderWay(

@@ -70,7 +70,7 @@ final class SpaceAdmission {
   private static Optional<String> obstacle(
       ActiveQuery run, ClusterSpace space, Collection<ActiveQuery> runs) {
     QuerySpace own = run.space;
-    // Clustering needs little memory, and gives way by failing, so a load never waits for a query.
+    // Clustering needs little memory, and gives way by failing, so it never waits for a query.
     if (run.submission.isClustering() || (own.yieldedTo.isEmpty() && isSmall(own, space))) {
       return Optional.empty();
     }

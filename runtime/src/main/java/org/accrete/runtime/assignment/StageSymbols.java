@@ -19,7 +19,7 @@ import org.accrete.runtime.port.StageOrder;
  *
  * <p>A stage whose symbols outgrow the heap fails. But a fault or a handover may bring it those of
  * other nodes, which must not fail it. So from then on, symbols that would crowd the heap go off
- * it. So they do from the start in an index build, which makes up no symbols, and ends every load.
+ * it. So they do from the start in an index build, which makes up no symbols.
  *
  * <p>A fault must not reprieve a stage that makes symbols without end, which would fill the node's
  * memory and then its disk. So the rules of the partitions that one node began with may never make

@@ -107,7 +107,7 @@ final class InterpretedQuery {
         StoredNames.toCluster(relation),
         List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
     clustering.stored.put(StoredNames.rest(relation), segments);
-    while (ClusteringPlanner.next(Map.of(relation, key), clustering.context())
+    while (ClusteringPlanner.next(relation, key, clustering.context())
         instanceof NextAction.Run run) {
       clustering.interpret(run.stage());
     }
