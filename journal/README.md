@@ -90,6 +90,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [departures](decisions/departures.md) | Holding rows at the node, for half of its share, and going round a slow relay |
 | [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [staging and last copies](decisions/staging-and-last-copies.md) | Why staging left machines idle, and when a stand-in is worth its bytes |
+| [loads on 200 machines](decisions/loads-on-200-machines.md) | What the leader, the page cache and the slowest machine cost a load |
 | [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
 | [storage](decisions/storage.md) | Keeping every part on two hosts |
 | [checksums](decisions/checksums.md) | Verifying what each query reads, block by block |

@@ -27,6 +27,7 @@ The simulator therefore predicts what an eviction costs, and not how often one h
 | --- | --- | --- |
 | a packet, and a byte, at each end | 0.115 ms, 4.5 ns | measured |
 | a byte written, and a byte merged | 2.7 ns, 7 ns | the real load's processor time over its bytes |
+| a row that a pass serves, pulls or writes, with its bytes | 140 ns | added later, and chosen to match [the pass on 200 machines](loads-on-200-machines.md) |
 | a unit of a worker's work | 150 ns | chosen, and kept because a load's computing came within 10% of the real one's |
 | a host runs a slow machine in slices | every 100 ms | fitted to the rounds below. With 40 ms they took 42 and 55 ms, and with 125 ms they took 128 and 130 |
 | any other message or wake-up | 10 µs | a guess |

@@ -53,5 +53,7 @@ Such a load no longer promises to repeat its blocks, so its relations are stored
 We did not find the 0.1 to 0.2 s that small loads had lost. A command that only prints an error takes 0.39 s at best with `4719ff91`, and 0.37 s now. Whole loads varied by a second on the shared machine.
 
 ## Not tried
+[A later entry](loads-on-200-machines.md) takes up the way home, and the page cache.
+
 - Merges still read mapped runs.
 - During the pass a machine read 40 to 100 MB/s, and waited for its disk for 10% to 17% of the time. Copies probably push the blocks out of the page cache. Dropping a cold copy's pages once it is synced might help.
