@@ -9,6 +9,7 @@ started from. They are not in this repository, and figures from them are marked 
 | --- | --- |
 | [evaluation](decisions/evaluation.md) | No rounds, everything a stage, vectors in place of generated code |
 | [scheduling](decisions/scheduling.md) | What a worker fires next, and how queries share it |
+| [bounded waste](decisions/bounded-waste.md) | A limit on speculation, topological order for longest paths, and thin recursions on one worker |
 | [time profile](decisions/time-profile.md) | How each node records where its time goes, and what that costs |
 | [lookups](decisions/lookups.md) | What the commonest query costs |
 | [small queries](decisions/small-queries.md) | Answering a lookup in memory, from a cached plan |

@@ -102,7 +102,7 @@ fires the oldest key first. No sign or operator is examined, so negative lengths
 **The aim of twice the fewest joins is missed for longest paths.** Oldest first with a horizon comes close on layers, but took no less time there, and on trees
 its window shrank to nothing, since their waste is not of a kind that waiting cures. Without one, workers waste joins mostly when they have nothing better to
 do. The exact cure is to count each key's predecessors and fire it when all have arrived. That needs a pass to find what is reachable and one to count,
-so three joins an edge, which would triple the cost of the trees that analysts have. It was not built. The variants are switches in `09ef29f7`.
+so three joins an edge, which would triple the cost of the trees that analysts have. It was not built. The variants are switches in `09ef29f7`. [A later entry](bounded-waste.md) builds it, for recursions that are seen to need it.
 
 ## Between queries
 
