@@ -81,6 +81,7 @@ public final class Engine implements Network.Receiver, PlannedMoves {
   private final MemoryPool memory;
   private final RunLimits runLimits;
   private final RecentComponents recentComponents;
+  private final SealQueue sealQueue;
   private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
@@ -122,6 +123,7 @@ public final class Engine implements Network.Receiver, PlannedMoves {
     memory = MemoryPool.of(offHeap);
     runLimits = RunLimits.forVectorsOf(limits.vectorRows());
     mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
+    sealQueue = new SealQueue(memory.pager()::capacityBytes, workerCount);
     WorkerContext context =
         new WorkerContext(
             self,
@@ -131,7 +133,7 @@ public final class Engine implements Network.Receiver, PlannedMoves {
             network,
             memory,
             new MemoryAdmission(memory.pager()),
-            new SealQueue(memory.pager()::capacityBytes, workerCount),
+            sealQueue,
             parts,
             checkpoints,
             meter,
@@ -232,9 +234,14 @@ public final class Engine implements Network.Receiver, PlannedMoves {
     return memory;
   }
 
-  /** How this node could make its own copy of a part that a running stage seals. */
+  /**
+   * How this node could make its own copy of a part that a running stage seals. While it is busy
+   * with its own parts it makes none. A stand-in can receive a part for a slow node, but not make
+   * one.
+   */
   public Optional<PartRecipe> recipeFor(Part part) {
     return assignments.values().stream()
+        .filter(_ -> !sealQueue.isBusy())
         .flatMap(each -> each.recipeFor(part, memory, runLimits).stream())
         .findFirst();
   }

@@ -53,6 +53,11 @@ public final class SealQueue {
     freeThreads = threads;
   }
 
+  /** Whether all its threads are building files, or some file waits for memory. */
+  public synchronized boolean isBusy() {
+    return freeThreads == 0 || !waiting.isEmpty();
+  }
+
   /** Has the executor run the task once one of the queue's threads is free. */
   void execute(Executor compute, Runnable task) {
     Runnable inTurn =
