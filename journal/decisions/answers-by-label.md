@@ -4,7 +4,7 @@
 
 **Why.** On 200 machines, [all that follows the flood took 176 s](../runs/200-machines-with-tasks.md): 14 to seal the cells, 54 for the best seeds, 38 mostly waiting, and 70 for the answer. The aim was 45.
 
-**That aim is probably missed.** We count about 90 s, and no figure here is from 200 machines. The answer's three copies alone cost each machine about 90 processor seconds.
+**That aim is missed.** [One run on 200 machines](#what-200-machines-showed) took 203 s, without the last two changes. We count about 140 s with them, which is not measured.
 
 ## The answer
 
@@ -43,10 +43,25 @@ Three more changes were read from the code, and not measured.
 - **A growing array was copied in one call,** during which the JVM cannot stop that thread. A collection then keeps every thread waiting, and a gigabyte of untouched memory takes 4 to 11 s. That may be what silenced the leader.
 - Parts are asked for owner by owner, 64 or more at a time, so that requests to one node can share a packet.
 
+## What 200 machines showed
+
+The build was `fdbf7e5e`, which groups the answer and borrows the tables. The leader was not replaced, and the answer was exact.
+
+| phase | before, s | now, s | where the time went |
+| --- | --- | --- | --- |
+| sealing the cells | 14 | 21 | Half of it was waiting. |
+| best seeds | 54 | **76** | The mean machine united the contacts in 22 s. It then waited for credit from those that had not, and for their scans. |
+| fetching the labels | 38 | 13 | No node began until all had them. |
+| the answer | 70 | **92** | All were busy for 40 s, and wrote 4.5 GB where they wrote 7.2. A few slow nodes then made parts for 48 s more. |
+
+Two changes answer that. A node now merges rows while it unites, and begins its part of the answer once it has the labels itself.
+And a backup whose threads are all sealing receives a part, for which it can have a stand-in, so a slow node makes six parts where it made twelve. That sends up to 9 more bytes an edge.
+
 ## What failed, and wrong guesses
 
-- "Let a backup whose own parts wait receive an answer's part" was meant to relieve a slow node. The answer took 3.5 to 5.1 s in six runs, against 3.4 to 6.0, and 5.7 more bytes were sent for each edge. It was removed.
-  By our counts, making and receiving a grouped part cost about the same. So the cold replica does not make its own either.
+- We first counted 90 s for 200 machines, by taking the slowest to run at half speed. Some run at a quarter.
+- "Let a backup whose own parts wait receive an answer's part" gained nothing on four nodes: 3.5 to 5.1 s in six runs, against 3.4 to 6.0, with 5.7 more bytes sent for each edge. It was removed, and came back after the run on 200 machines.
+  By our counts, making and receiving a grouped part cost about the same. So the cold replica does not make its own.
 - We guessed that four contacts in five come from a later cell. In the model it is 59%, so the others still miss the cache.
 - Flooding only from the roots would leave no contacts. But it takes a message for each edge to find them, and the flood then takes as many hops as the forest is deep, which is no fewer than now.
 - Uniting the cells by further stages would cost about five of those, at 5 to 8 s each on 200 machines. That is more than every node takes to do it alone.
@@ -68,7 +83,8 @@ The realistic graph at full size would have about 81 million cells and 4.4 billi
 
 ## What stands in the way
 
-- The answer, as above. Each row is made twice, sent once and written three times.
-- Every node fetches 0.8 GB of contacts and unites them on one thread, so the slowest still sets the pace of that stage.
+- The answer, as above. Each row is made once or twice, and written three times.
+- **A slow owner still unites all the contacts, scans its own cells and makes its own parts.** Both stages could run as tasks, which any holder takes. That needs a task that streams a part, and a dealer that allows for the first tasks' wait for the tables.
+  The slow owner would then still have to receive its parts, so an answer's owner must also be allowed a stand-in.
 - Sealing and copying the cells is unchanged.
 - A node that got the contacts early counts the time since then as undone by a crash, even if it was waiting for a slower one. So `lost_seconds` can still be too high by that much.
