@@ -242,6 +242,20 @@ public final class NativeArray implements AutoCloseable {
     }
   }
 
+  /** Brings the array back from disk, if there is room. */
+  public void pageIn() {
+    if (isSpilled()) {
+      memory.pager().pageIn(block);
+    }
+  }
+
+  /** Asks the disk for the stretch round this long, which is about to be used. */
+  public void readAround(int index) {
+    if (isSpilled()) {
+      readAhead(offsetOf(index, 1) & -Pager.READ_AHEAD_BYTES, 1);
+    }
+  }
+
   /** Moves the array to disk, if there is room. */
   public void pageOut() {
     if (longs > 0) {

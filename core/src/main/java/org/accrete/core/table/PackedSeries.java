@@ -67,13 +67,7 @@ final class PackedSeries implements Series {
   /** The positions that an int can name. */
   private final int reach;
 
-  /** In a wide run, the system's own reading ahead would mostly fetch other columns. */
-  private final boolean isWide;
-
-  /** A file that is read by itself is left to the system, whose large pages make probes quicker. */
-  private boolean isOneOfMany;
-
-  private final ReadAheadWindow window;
+  final ReadAheadWindow window;
 
   /** Read at first use, so that a column costs nothing until then. */
   private volatile @Nullable Blocks blocks;
@@ -84,9 +78,9 @@ final class PackedSeries implements Series {
 
   private PackedSeries(
       LineReader file, Body body, long descriptorOffset, long size, int blockBits, boolean isWide) {
-    this.isWide = isWide;
+
     this.file = file;
-    window = new ReadAheadWindow(size, this::request);
+    window = new ReadAheadWindow(this, file, blockBits, isWide);
     this.body = body;
     this.descriptorOffset = descriptorOffset;
     this.size = size;
@@ -167,29 +161,8 @@ final class PackedSeries implements Series {
 
   @Override
   public void read(long from, int count, long[] out, int at) {
-    if (count > 1 && readsAhead()) {
-      window.cover(
-          Objects.checkFromIndexSize(from, count, size),
-          from + count,
-          BlockDescriptor.width(blocks().words[LAYOUT]));
-    }
+    window.cover(Objects.checkFromIndexSize(from, count, size), count);
     unpack(from, count, out, at);
-  }
-
-  /** See {@link TableFile#expectRows}. */
-  void expect(long from, int count) {
-    if (count > 0 && readsAhead()) {
-      window.expect(Objects.checkFromIndexSize(from, count, size), from + count);
-    }
-  }
-
-  void readAheadBy(int bytes) {
-    isOneOfMany = true;
-    window.resize(bytes);
-  }
-
-  private boolean readsAhead() {
-    return isWide || (isOneOfMany && file.mayBeOnDisk());
   }
 
   private void unpack(long from, int count, long[] out, int at) {
@@ -211,31 +184,6 @@ final class PackedSeries implements Series {
         Hashing.invertEach(out, at + done, at + done + some);
       }
     }
-  }
-
-  private void request(long from, long to) {
-    long[] words = blocks().words;
-    for (long at = from, next; at < to; at = next) {
-      int block = (int) (at >>> blockBits);
-      next = Math.min(to, (block + 1L) << blockBits);
-      long layout = words[block * WORDS + LAYOUT];
-      if ((layout & RUN_LENGTH) == 0) {
-        int index = indexInBlock((int) at);
-        file.readAhead(bitOf(layout, index), bitOf(layout, index + (int) (next - at)));
-      } else {
-        requestRuns(words, block);
-      }
-    }
-  }
-
-  /** A block in runs is shorter than its width says, and the next block's start may show that. */
-  private void requestRuns(long[] words, int block) {
-    long layout = words[block * WORDS + LAYOUT];
-    long start = BlockDescriptor.firstMarkBit(layout, lengthOf(block));
-    long end = bitOf(layout, lengthOf(block));
-    long next =
-        (block + 1) * WORDS < words.length ? bitOf(words[(block + 1) * WORDS + LAYOUT], 0) : end;
-    file.readAhead(start, next > start ? Math.min(end, next) : end);
   }
 
   private void readResiduals(long layout, int first, int count, long[] out, int at) {
@@ -511,7 +459,7 @@ final class PackedSeries implements Series {
     }
   }
 
-  private static long bitOf(long layout, int residual) {
+  static long bitOf(long layout, int residual) {
     return BlockDescriptor.firstBit(layout) + (long) residual * BlockDescriptor.width(layout);
   }
 

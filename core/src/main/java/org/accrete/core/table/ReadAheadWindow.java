@@ -23,13 +23,16 @@ final class ReadAheadWindow {
   /** Readers of keys go back a little. */
   private static final int MOST_REREAD = 2 * RowList.BLOCK_ROWS;
 
-  /** Asks for the values from one position up to another. */
-  interface Request {
-    void of(long from, long to);
-  }
+  private final PackedSeries series;
+  private final LineReader file;
+  private final int blockBits;
 
-  private final long size;
-  private final Request request;
+  /** In a wide run, the system's own reading ahead would mostly fetch other columns. */
+  private final boolean isWide;
+
+  /** A file that is read by itself is left to the system, whose large pages make probes quicker. */
+  private boolean isOneOfMany;
+
   private int bytes = MOST_BYTES;
   private long start;
   private long position;
@@ -38,48 +41,90 @@ final class ReadAheadWindow {
   /** Whether the reader has said where it will stop. */
   private boolean isExact;
 
-  ReadAheadWindow(long size, Request request) {
-    this.size = size;
-    this.request = request;
+  ReadAheadWindow(PackedSeries series, LineReader file, int blockBits, boolean isWide) {
+    this.series = series;
+    this.file = file;
+    this.blockBits = blockBits;
+    this.isWide = isWide;
   }
 
   /** The size of a window, if a node with so much memory reads so many series side by side. */
-  static int bytesEach(long memoryBytes, long series) {
-    return Math.clamp(
-        memoryBytes / MEMORY_PER_MERGE / Math.max(1, series), LEAST_BYTES, MOST_BYTES);
+  static int bytesEach(long memoryBytes, long count) {
+    return Math.clamp(memoryBytes / MEMORY_PER_MERGE / Math.max(1, count), LEAST_BYTES, MOST_BYTES);
   }
 
-  void resize(int newBytes) {
+  /** The file is one of many that are being read, and this window may have so many bytes. */
+  void share(int newBytes) {
+    isOneOfMany = true;
     bytes = newBytes;
   }
 
   /** Just these values are about to be read. */
-  void expect(long from, long to) {
-    jump(from, to);
-    isExact = true;
+  void expect(long from, int count) {
+    if (count > 0 && isInUse()) {
+      jump(from, from + count);
+      isExact = true;
+    }
   }
 
-  /** To be called before values of about so many bits each are read. */
-  void cover(long from, long to, int bits) {
-    if (from < Math.max(start, position - MOST_REREAD) || from > end) {
+  private boolean isInUse() {
+    return isWide || (isOneOfMany && file.mayBeOnDisk());
+  }
+
+  /** To be called before these values are read. */
+  void cover(long from, int count) {
+    long to = from + count;
+    if (count <= 1 || !isInUse()) {
+      return;
+    } else if (from < Math.max(start, position - MOST_REREAD) || from > end) {
       jump(from, to);
       return;
     }
     position = to;
+    long size = series.size();
+    int bits = BlockDescriptor.width(layoutOf(0));
     long ahead = Math.min(GROWTH * (to - start), (long) bytes * Byte.SIZE / Math.max(1, bits));
     if (to + (isExact ? 0 : ahead / 2) > end && end < size) {
       long further = Math.min(size, to + ahead);
-      request.of(end, further);
+      request(end, further);
       end = further;
       isExact = false;
     }
   }
 
   private void jump(long from, long to) {
-    request.of(from, to);
+    request(from, to);
     start = from;
     position = from;
     end = to;
     isExact = false;
+  }
+
+  private void request(long from, long to) {
+    for (long at = from, next; at < to; at = next) {
+      int block = (int) (at >>> blockBits);
+      long first = (long) block << blockBits;
+      next = Math.min(to, first + series.lengthOf(block));
+      long layout = layoutOf(block);
+      if ((layout & BlockDescriptor.RUN_LENGTH) == 0) {
+        file.readAhead(
+            PackedSeries.bitOf(layout, (int) (at - first)),
+            PackedSeries.bitOf(layout, (int) (next - first)));
+      } else {
+        requestRuns(block, first + series.lengthOf(block) == series.size());
+      }
+    }
+  }
+
+  /** A block in runs is shorter than its width says, and the next block's start may show that. */
+  private void requestRuns(int block, boolean isLast) {
+    long firstBit = BlockDescriptor.firstMarkBit(layoutOf(block), series.lengthOf(block));
+    long endBit = PackedSeries.bitOf(layoutOf(block), series.lengthOf(block));
+    long nextBit = isLast ? endBit : BlockDescriptor.firstBit(layoutOf(block + 1));
+    file.readAhead(firstBit, nextBit > firstBit ? Math.min(endBit, nextBit) : endBit);
+  }
+
+  private long layoutOf(int block) {
+    return series.descriptors()[block * BlockDescriptor.WORDS + BlockDescriptor.LAYOUT];
   }
 }

@@ -95,7 +95,7 @@ final class Run implements TableFile {
     shareReadAhead(1);
     for (int column = 0; column < isKey.length; column++) {
       if (!isKey[column]) {
-        packed[column].expect(fromRow, count);
+        packed[column].window.expect(fromRow, count);
       }
     }
   }
@@ -103,7 +103,7 @@ final class Run implements TableFile {
   @Override
   public void shareReadAhead(int files) {
     int bytes = ReadAheadWindow.bytesEach(body.memoryBytes(), files * (isKey.length + 1L));
-    Arrays.stream(packed).forEach(each -> each.readAheadBy(bytes));
+    Arrays.stream(packed).forEach(each -> each.window.share(bytes));
   }
 
   @Override

@@ -136,9 +136,9 @@ public final class OwnedPartition implements AutoCloseable {
       WorkingSet workingSet) {
     PartitionWriter writer = newWriter(context, assignment, number, memory);
     ScratchBuffers scratch = new ScratchBuffers(shared, workingSet, writer);
-    BiConsumer<Part, MemorySegment> noteIfProbed =
-        (part, bytes) -> {
-          if (assignment.fragmentedPlan.probes(part.table())) {
+    BiConsumer<Long, MemorySegment> noteIfProbed =
+        (table, bytes) -> {
+          if (assignment.fragmentedPlan.probes(table)) {
             workingSet.probes(bytes);
           }
         };
@@ -198,7 +198,7 @@ public final class OwnedPartition implements AutoCloseable {
       StageAssignment assignment,
       Map<K, List<Part>> tables,
       int number,
-      BiConsumer<Part, MemorySegment> each) {
+      BiConsumer<K, MemorySegment> each) {
     Map<K, List<TableFile>> opened = new HashMap<>();
     boolean whole = true;
     for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
@@ -208,7 +208,7 @@ public final class OwnedPartition implements AutoCloseable {
           Optional<MemorySegment> open = context.parts().open(part);
           open.ifPresent(bytes -> {
             files.add(TableFile.open(part, bytes, assignment.symbols, context.memory().pager()));
-            each.accept(part, bytes);
+            each.accept(table.getKey(), bytes);
           });
           whole &= open.isPresent();
         }

@@ -32,13 +32,15 @@ final class PagedProbes implements AutoCloseable {
   /** The segments that a frontier stays within are those that have this share of its probes. */
   private static final double MOST_PROBES = 0.98;
 
+  /** What is left of earlier waves' probes, at each wave that finds any. */
+  private static final double DECAY = 0.75;
+
   /** The runs that have one place in an index, in each of the partitions. */
   private static final class Segment {
     final List<TableFile> runs = new ArrayList<>();
     long bytes;
     long probes;
 
-    /** Each wave that finds any probes halves what the earlier ones added. */
     double recentProbes;
 
     boolean byPage;
@@ -92,11 +94,10 @@ final class PagedProbes implements AutoCloseable {
     // Turns are dear to begin and to end, so a frontier near the limit keeps what it has.
     isThin = Math.max(0, circulatingRows) + unscannedRows() < widestFrontier / (isThin ? 1 : 2);
     boolean fits = pager.canCache(workers * indexBytes);
-    List<Segment> busy = fits && !pager.isUnderPressure() ? segments : busySegments();
-    double share = busy.stream().mapToLong(each -> each.bytes).sum() / (indexBytes + 1.0);
-    long bytes = partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum();
+    List<Segment> busy = fits && !pager.isUnderPressure() ? List.of() : busySegmentsThatFit();
     isLocal =
-        segments.size() > 1 && share < 0.5 && pager.canCache((long) (share * workers * bytes));
+        busy.stream().mapToLong(each -> each.bytes).sum() < indexBytes / 2
+            && recentProbes(busy) > recentProbes(segments) / 2;
     // Asking for a page that is cached costs more than the probe that needs it.
     boolean missesPages = !fits && pager.isReadingDisk();
     for (Segment segment : segments) {
@@ -133,20 +134,34 @@ final class PagedProbes implements AutoCloseable {
         .sum();
   }
 
-  private List<Segment> busySegments() {
+  private void updateProbes() {
     long[] probes = segments.stream().mapToLong(Segment::takeProbes).toArray();
-    boolean any = Arrays.stream(probes).anyMatch(count -> count > 0);
-    double total = 0;
-    for (int at = 0; at < probes.length; at++) {
-      Segment segment = segments.get(at);
-      segment.recentProbes = segment.recentProbes / (any ? 2 : 1) + probes[at];
-      total += segment.recentProbes;
+    if (Arrays.stream(probes).anyMatch(count -> count > 0)) {
+      for (int at = 0; at < probes.length; at++) {
+        segments.get(at).recentProbes = segments.get(at).recentProbes * DECAY + probes[at];
+      }
     }
+  }
+
+  private static double recentProbes(List<Segment> some) {
+    return some.stream().mapToDouble(each -> each.recentProbes).sum();
+  }
+
+  /** The fewest that have most of the probes, as far as the cache holds them and their state. */
+  private List<Segment> busySegmentsThatFit() {
+    updateProbes();
+    long stateBytes = partitions.stream().mapToLong(each -> each.workingSet.storeBytes()).sum();
+    double cachedPerByte = workers * (1 + stateBytes / (indexBytes + 1.0));
     List<Segment> busy = new ArrayList<>(segments);
     busy.sort(Comparator.comparingDouble(each -> -each.recentProbes / each.bytes));
+    double probesLeft = MOST_PROBES * recentProbes(segments);
     int count = 0;
-    for (double sum = 0; sum < MOST_PROBES * total; count++) {
-      sum += busy.get(count).recentProbes;
+    for (long bytes = 0; probesLeft > 0 && count < busy.size(); count++) {
+      bytes += busy.get(count).bytes;
+      if (!pager.canCache((long) (cachedPerByte * bytes))) {
+        break;
+      }
+      probesLeft -= busy.get(count).recentProbes;
     }
     return busy.subList(0, count);
   }

@@ -81,13 +81,12 @@ final class FactSlots implements AutoCloseable {
   /** A copy with room for so many more facts. The facts are in other slots there. */
   FactSlots grown(int more) {
     long hashed = Long.highestOneBit(2L * (size + more) - 1) * 2;
+    // A hash table is written at random, so it must stay smaller than the cache that replaces it.
+    boolean bySegment = SlotCache.holdsASegmentInPlaceOf(keys, segmentKeys, cacheMemory);
+    int mostHashed = Math.min(keys / KEYS_PER_HASHED_SLOT, bySegment ? segmentKeys / 2 : keys);
     FactSlots copy =
         new FactSlots(
-            memory,
-            cacheMemory,
-            keys,
-            segmentKeys,
-            hashed > keys / KEYS_PER_HASHED_SLOT ? keys : (int) hashed);
+            memory, cacheMemory, keys, segmentKeys, hashed > mostHashed ? keys : (int) hashed);
     try {
 
       copy.owners.reserveInts(copy.dense ? 0 : copy.capacity);
@@ -97,7 +96,7 @@ final class FactSlots implements AutoCloseable {
       for (int from = 0; from < capacity; from += RowList.BLOCK_ROWS) {
         moveTo(copy, moving, list(from, Math.min(capacity, from + RowList.BLOCK_ROWS), moving, 0));
       }
-      if (copy.dense && SlotCache.holdsASegmentInPlaceOf(keys, segmentKeys, cacheMemory)) {
+      if (copy.dense && bySegment) {
         copy.slots.pageOut();
       }
     } catch (RuntimeException e) {

@@ -78,6 +78,14 @@ final class SlotArrays implements AutoCloseable {
     slots.replaceHighHalves(at.slots, count, expected, stamp, at.words);
   }
 
+  void pageIn() {
+    slots.pageIn();
+  }
+
+  void readAround(int slot) {
+    slots.readAround(slot);
+  }
+
   void pageOut() {
     slots.pageOut();
   }

@@ -30,6 +30,8 @@ final class SlotCache implements AutoCloseable {
   /** With its tag. */
   private static final int ENTRY_BYTES = 12;
 
+  private static final int LOADS_PER_PAGING = 64;
+
   private final boolean holdsASegment;
   private final SlotArrays entries;
   private final SlotArrays spilled;
@@ -39,6 +41,7 @@ final class SlotCache implements AutoCloseable {
   private final NativeArray tags;
 
   private final NativeArray used;
+  private int loads;
   private final int[] touching = new int[2 * LOADED_AT_ONCE];
 
   /** Holds the result of reads that only warm the cache, so that they are not elided. */
@@ -150,6 +153,12 @@ final class SlotCache implements AutoCloseable {
 
   /** Brings slots in, as far as they do not displace each other. */
   void load(int[] wanted, int count) {
+    if (holdsASegment && ++loads % LOADS_PER_PAGING == 0) {
+      // What took the memory when the cache was made may have gone.
+      tags.pageIn();
+      used.pageIn();
+      entries.pageIn();
+    }
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += tags.touchInt(wanted[i] & mask) + entries.touch(wanted[i] & mask);
@@ -171,6 +180,11 @@ final class SlotCache implements AutoCloseable {
     for (int i = from; i < to; i++) {
       if (!has(wanted[i])) {
         int tag = tags.getInt(wanted[i] & mask);
+        if (holdsASegment && tag < 0 && hasDirtyNeighbour(~tag)) {
+          spilled.readAround(~tag);
+          writeBack(~tag & -SLOTS_PER_PAGE, (~tag & -SLOTS_PER_PAGE) + SLOTS_PER_PAGE);
+          tag = 0;
+        }
         touching[moves] = ~tag;
         moves += tag >>> 31;
         touching[moves] = wanted[i];
@@ -180,12 +194,15 @@ final class SlotCache implements AutoCloseable {
     return moves;
   }
 
+  /** If not, its page has been written back before, and a stray fact has come since. */
+  private boolean hasDirtyNeighbour(int slot) {
+    return tags.getInt((slot ^ 1) & mask) == ~(slot ^ 1)
+        || tags.getInt((slot ^ 2) & mask) == ~(slot ^ 2);
+  }
+
   private void load(int slot) {
     int entry = slot & mask;
-    if (holdsASegment && tags.getInt(entry) < 0) {
-      int first = ~tags.getInt(entry) & -SLOTS_PER_PAGE;
-      writeBack(first, first + SLOTS_PER_PAGE);
-    }
+
     writeBack(entry);
     if (usedBit(slot) == 0) {
       entries.clear(entry);

@@ -44,6 +44,8 @@ final class RewriteDrills {
               "SMALL_ANSWERS_BESIDE_MERGES",
               DrillSettings.of(4).withSmallQueryRows(400),
               RewriteDrills::smallAnswersBesideMerges),
+          new Drill(
+              "CRASH_AMONG_SEGMENTS", DrillSettings.slow(4), RewriteDrills::crashAmongSegments),
           new Drill("MANY_APPENDS", DrillSettings.of(4), RewriteDrills::manyAppends),
           new Drill(
               "INDEX_FOLLOWS_APPENDS",
@@ -100,6 +102,24 @@ final class RewriteDrills {
     cluster.assertAtMost(
         "queries that ended too soon", cluster.status(query).state().ended() ? 1 : 0, 0);
     cluster.inject(FaultType.EMPTY_DISK, cluster.random().pick(cluster.workers()), 5 * SECOND);
+    cluster.finish(query);
+  }
+
+  /**
+   * The index's segments follow each other in their keys, and the state beside them has spilled.
+   */
+  static void crashAmongSegments(DrillCluster cluster) {
+    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 3001, 20);
+    long first = cluster.submitClustered(DrillPrograms.paths(edges.subList(0, 1500), 1), "from");
+    cluster.finish(first);
+    cluster.appendUnder(first, "edge", edges.subList(1450, edges.size()));
+    cluster.assertAtMost("segments that were merged too soon", 2 - segments(cluster).size(), 0);
+    cluster.nodes().forEach(node -> cluster.spillAt(node, cluster.random().logUniform(1, 1 << 18)));
+    long query = cluster.submitOver(first, DrillPrograms.paths(edges, 30));
+    cluster.advance(cluster.random().between(2, 7) * SECOND);
+    cluster.assertAtMost(
+        "queries that ended too soon", cluster.status(query).state().ended() ? 1 : 0, 0);
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
     cluster.finish(query);
   }
 
