@@ -66,7 +66,9 @@ final class StepDrills {
     }
     for (int faults = 0; faults < 3 && !cluster.state().all(SealedWork.class).isEmpty(); faults++) {
       cluster.advance(random.between(1, 300) * SECOND / 100);
-      cluster.takeSnapshot(query);
+      if (job.expected() instanceof Outcome.Fixpoint) {
+        cluster.takeSnapshot(query);
+      }
       TreeDrills.injectAny(cluster);
     }
     cluster.finish(query);
