@@ -161,13 +161,18 @@ public final class Rows implements RowList, AutoCloseable {
     }
   }
 
-  /** Adds to three adjacent columns of a row. The sums must not overflow. */
-  public void add(int row, int column, long first, long second, long third) {
-    MemoryBlock page = page(row);
-    long at = start(row) + (long) Objects.checkIndex(column, width - 2) * Long.BYTES;
-    page.putLong(at, Math.addExact(page.getLong(at), first));
-    page.putLong(at + Long.BYTES, Math.addExact(page.getLong(at + Long.BYTES), second));
-    page.putLong(at + 2 * Long.BYTES, Math.addExact(page.getLong(at + 2 * Long.BYTES), third));
+  /** Adds signed numbers of 128 bits to two adjacent columns of the rows named, low word first. */
+  public void addWide(int column, int[] rows, long[] lows, long[] highs, int count) {
+    long offset = (long) Objects.checkIndex(column, width - 1) * Long.BYTES;
+    for (int i = 0; i < count; i++) {
+      MemoryBlock page = page(rows[i]);
+      long at = start(rows[i]) + offset;
+      long old = page.getLong(at);
+      long low = old + lows[i];
+      long carry = ((old & lows[i]) | ((old | lows[i]) & ~low)) >>> (Long.SIZE - 1);
+      page.putLong(at, low);
+      page.putLong(at + Long.BYTES, Math.addExact(page.getLong(at + Long.BYTES), highs[i] + carry));
+    }
   }
 
   /** Forgets all but the first rows, and keeps the memory and what is in it. */

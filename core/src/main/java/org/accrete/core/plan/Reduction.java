@@ -27,8 +27,9 @@ public record Reduction(Function function, Type type, int groupColumns, Phase ph
     /** (key, anything, value) to (key, result, error code). {@code COUNT} needs no value. */
     WHOLE,
     /**
-     * (key, anything, value) to several rows of (key, limb, slice, amount), all numbers. The slice
-     * says which rows were reduced. {@code COUNT} has no limb.
+     * (key, anything, value) to a few rows of (key, part, slice, high, low), all numbers. Each is a
+     * named part of an exact sum, in 128 bits. The slice says which rows were reduced. {@code COUNT}
+     * has just (key, slice, count).
      */
     PARTIAL,
     /** The rows of {@code PARTIAL} to (key, result, error code). */
@@ -39,15 +40,20 @@ public record Reduction(Function function, Type type, int groupColumns, Phase ph
     return new Reduction(function, type, groupColumns, other);
   }
 
-  public boolean hasLimbs() {
+  public boolean addsValues() {
     return function != Function.COUNT;
+  }
+
+  /** How many columns follow the key in a row of {@code PARTIAL}. */
+  public int partialColumns() {
+    return addsValues() ? 4 : 2;
   }
 
   /** The types of the reduced rows, given those of any rows that begin with the key. */
   public List<Type> reducedTypes(List<Type> rowTypes) {
     List<Type> types = new ArrayList<>(rowTypes.subList(0, groupColumns));
     if (phase == Phase.PARTIAL) {
-      types.addAll(Collections.nCopies(hasLimbs() ? 3 : 2, Type.NUMBER));
+      types.addAll(Collections.nCopies(partialColumns(), Type.NUMBER));
     } else {
       types.addAll(
           List.of(

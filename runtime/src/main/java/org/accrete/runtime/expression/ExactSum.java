@@ -17,10 +17,12 @@ import org.accrete.core.plan.Reduction;
  */
 public final class ExactSum {
   /** The limb that counts rows. */
-  public static final int COUNT = 0;
+  private static final int COUNT = 0;
 
-  public static final int DIGIT_BITS = 32;
-  public static final int TERM_DIGITS = 3;
+  private static final int DIGIT_BITS = 32;
+
+  /** A part's name is its position, and then so many bits that tell its band. */
+  private static final int BAND_NUMBER_BITS = 8;
 
   private static final int POSITIVE_INFINITIES = 1;
   private static final int NEGATIVE_INFINITIES = 2;
@@ -36,6 +38,10 @@ public final class ExactSum {
   private final Type type;
   private final boolean hasSquares;
   private final long[] limbs;
+
+  /** A band has two to this many positions. Squares spread twice as wide. */
+  private final int bandShift;
+
   private int additions;
 
   public ExactSum(Type type) {
@@ -46,6 +52,7 @@ public final class ExactSum {
   public ExactSum(Type type, Reduction.Function function) {
     this.type = type;
     hasSquares = function == Reduction.Function.STDDEV;
+    bandShift = hasSquares ? 4 : 5;
     limbs = new long[FIRST_DIGIT + (hasSquares ? 3 * squareDigit() : type == Type.FLOAT ? 68 : 3)];
   }
 
@@ -92,17 +99,18 @@ public final class ExactSum {
     long magnitude = magnitude(value);
     addTerm(magnitude, sign(value), position(value));
     if (hasSquares) {
-      addTerm(magnitude * magnitude, 1, squarePosition(value));
+      addTerm(magnitude * magnitude, 1, squarePosition(position(value)));
       addTerm(
-          Math.unsignedMultiplyHigh(magnitude, magnitude), 1, squarePosition(value) + Long.SIZE);
+          Math.unsignedMultiplyHigh(magnitude, magnitude), 1, squarePosition(position(value)) + Long.SIZE);
     }
   }
 
   private void addTerm(long magnitude, long sign, int position) {
     int limb = position / DIGIT_BITS;
-    addLimb(limb, sign * lowDigit(magnitude, position));
-    addLimb(limb + 1, sign * middleDigit(magnitude, position));
-    addLimb(limb + 2, sign * highDigit(magnitude, position));
+    int shift = position % DIGIT_BITS;
+    addLimb(limb, sign * (magnitude << shift & DIGIT_MASK));
+    addLimb(limb + 1, sign * (magnitude << shift >>> DIGIT_BITS));
+    addLimb(limb + 2, sign * (magnitude >>> DIGIT_BITS >>> (DIGIT_BITS - shift)));
   }
 
   /** A value adds one <i>term</i>: this unsigned number, with a sign, at a position. */
@@ -119,33 +127,65 @@ public final class ExactSum {
   }
 
   /** In bits from the start of the first limb. An infinity is counted in a limb of its own. */
-  public int position(long value) {
+  private int position(long value) {
     if (type == Type.FLOAT && exponent(value) == INFINITE_EXPONENT) {
       return (value < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES) * DIGIT_BITS;
     }
     return FIRST_DIGIT * DIGIT_BITS + shift(value);
   }
 
-  /** That of the lower word of the magnitude's square. */
-  public int squarePosition(long value) {
-    return (FIRST_DIGIT + squareDigit()) * DIGIT_BITS + 2 * shift(value);
+  /** That of the lower word of the square of a magnitude that has this position. */
+  private int squarePosition(int position) {
+    return (FIRST_DIGIT + squareDigit()) * DIGIT_BITS + 2 * (position - FIRST_DIGIT * DIGIT_BITS);
   }
 
+  /** Zero could lie anywhere, and is put among ordinary floats so that it opens no band. */
   private int shift(long value) {
-    return type == Type.FLOAT ? Math.max(0, exponent(value) - 1) : 0;
+    return type == Type.FLOAT
+        ? Math.max(0, (value == 0 ? Double.MAX_EXPONENT : exponent(value)) - 1)
+        : 0;
   }
 
-  /** What a term adds to the first of its {@link #TERM_DIGITS} limbs. Each gets 32 bits. */
-  public static long lowDigit(long magnitude, int position) {
-    return magnitude << (position & (DIGIT_BITS - 1)) & DIGIT_MASK;
+  /** A <i>band</i> is a range of positions whose terms can be added up in 128 bits. */
+  public int band(long value) {
+    return position(value) >> bandShift;
   }
 
-  public static long middleDigit(long magnitude, int position) {
-    return magnitude << (position & (DIGIT_BITS - 1)) >>> DIGIT_BITS;
+  /** How far the value's position lies above the first of its band. */
+  public int shiftInBand(long value) {
+    return position(value) & ((1 << bandShift) - 1);
   }
 
-  public static long highDigit(long magnitude, int position) {
-    return magnitude >>> DIGIT_BITS >>> (DIGIT_BITS - (position & (DIGIT_BITS - 1)));
+  /** Names a band's sum of values (0), or of the lower (1) or upper (2) words of their squares. */
+  public long nameOfTerm(int band, int term) {
+    int position = band << bandShift;
+    return name(term == 0 ? position : squarePosition(position) + (term - 1) * Long.SIZE, band);
+  }
+
+  public static long nameOfCount(int band) {
+    return name(COUNT * DIGIT_BITS, band);
+  }
+
+  public static long nameOfLimb(int limb) {
+    return name(limb * DIGIT_BITS, 0);
+  }
+
+  private static long name(int position, int band) {
+    return (long) position << BAND_NUMBER_BITS | band;
+  }
+
+  /** Adds a named part of another sum, which is a signed number of 128 bits. */
+  public void addPart(long name, long high, long low) {
+    int position = (int) (name >> BAND_NUMBER_BITS);
+    int limb = position / DIGIT_BITS;
+    int shift = position % DIGIT_BITS;
+    if (shift == 0 && high == low >> (Long.SIZE - 1)) {
+      addLimb(limb, low);
+    } else {
+      addLimb(limb, (low & DIGIT_MASK) << shift);
+      addLimb(limb + 1, low >>> DIGIT_BITS << shift);
+      addLimb(limb + 2, Math.multiplyExact(high, 1L << shift));
+    }
   }
 
   private static int exponent(long bits) {

@@ -25,10 +25,10 @@ final class GroupAggregator implements RowList.Sink {
   private Predicate<long[]> skips = _ -> false;
   private boolean isSkipped;
 
-  /** The slices that have counted for the group's {@link #limb}. */
+  /** The slices that have counted for the group's {@link #part}. */
   private final Slice.Cover cover = new Slice.Cover();
 
-  private int limb;
+  private long part;
 
   /** Appends to {@code reduced}, keeping the groups' order. */
   GroupAggregator(Reduction reduction, int width, int partition, Rows reduced) {
@@ -97,10 +97,12 @@ final class GroupAggregator implements RowList.Sink {
   private void accumulate(long[][] columns, int start, int end) {
     if (reduction.phase() == Reduction.Phase.TOTAL) {
       for (int row = start; row < end; row++) {
-        addPartial(
-            reduction.hasLimbs() ? (int) columns[last - 2][row] : ExactSum.COUNT,
-            columns[last - 1][row],
-            columns[last][row]);
+        long low = columns[last][row];
+        if (reduction.addsValues()) {
+          addPartial(columns[last - 3][row], columns[last - 2][row], columns[last - 1][row], low);
+        } else {
+          addPartial(ExactSum.nameOfCount(0), columns[last - 1][row], 0, low);
+        }
       }
       return;
     }
@@ -110,25 +112,25 @@ final class GroupAggregator implements RowList.Sink {
     }
   }
 
-  private void addPartial(int toLimb, long slice, long amount) {
-    if (toLimb != limb) {
-      limb = toLimb;
+  private void addPartial(long name, long slice, long high, long low) {
+    if (name != part) {
+      part = name;
       cover.clear();
     }
     if (cover.add(slice)) {
-      sum.addLimb(limb, amount);
+      sum.addPart(name, high, low);
     }
   }
 
   private void putPartial() {
     long slice = Slice.ofPartition(partition);
-    if (!reduction.hasLimbs()) {
+    if (!reduction.addsValues()) {
       put(slice, sum.count());
       return;
     }
     for (int each = 0; each < sum.limbs(); each++) {
       if (sum.limb(each) != 0) {
-        put(each, slice, sum.limb(each));
+        put(ExactSum.nameOfLimb(each), slice, sum.limb(each) >> (Long.SIZE - 1), sum.limb(each));
       }
     }
   }

@@ -1,94 +1,102 @@
 package org.accrete.runtime.state;
 
-import java.util.Arrays;
+import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
-import org.jspecify.annotations.Nullable;
 
-/** An {@link ExactSum} for each of some numbered groups, but for its count. */
-final class GroupSums implements AutoCloseable {
-  /** These reach at least 32 bits to either side of a group's first value. */
-  private static final int SUM_LIMBS = 5;
-
-  private static final int SQUARE_LIMBS = 11;
-
-  private final ExactSum terms;
-  private final LimbWindows sums;
-  private final @Nullable LimbWindows squares;
-  private final TermCache sumTerms;
-  private final @Nullable TermCache squareTerms;
+/**
+ * Adds up values exactly, in the rows of a {@link GroupTotals} that has one for each group and
+ * {@linkplain ExactSum#band band}. Values of one band are of like size, so their sum fits 128 bits
+ * beside the row's key, and adding one misses the cache only where finding its group does.
+ *
+ * <p>A row's sums are its <i>terms</i>: the values, and for a standard deviation the two words of
+ * their squares. Which terms a group has depends only on which values it has. So a slice reports
+ * every term that a slice within it has, even one that has come to 0.
+ */
+final class GroupSums {
+  private final ExactSum layout;
+  private final int terms;
+  private final boolean reportsCounts;
+  private final long[] bands;
   private final long[] magnitudes;
-  private final long[] signs;
-  private final int[] positions;
+  private final int[] shifts;
+  private final long[] lows;
+  private final long[] highs;
 
-  GroupSums(Reduction reduction, ScratchBuffers scratch) {
-    terms = new ExactSum(reduction.type(), reduction.function());
-    sums = new LimbWindows(SUM_LIMBS, scratch);
-    squares =
-        reduction.function() == Reduction.Function.STDDEV
-            ? new LimbWindows(SQUARE_LIMBS, scratch)
-            : null;
-    sumTerms = new TermCache(sums, scratch.vectorRows);
-    squareTerms = squares == null ? null : new TermCache(squares, 2 * scratch.vectorRows);
-    magnitudes = new long[scratch.vectorRows];
-    signs = new long[scratch.vectorRows];
-    positions = new int[scratch.vectorRows];
+  GroupSums(Reduction reduction, int vectorRows) {
+    layout = new ExactSum(reduction.type(), reduction.function());
+    terms = reduction.function() == Reduction.Function.STDDEV ? 3 : 1;
+    reportsCounts = reduction.function() != Reduction.Function.SUM;
+    bands = new long[vectorRows];
+    magnitudes = new long[vectorRows];
+    shifts = new int[vectorRows];
+    lows = new long[vectorRows];
+    highs = new long[vectorRows];
   }
 
-  /** Adds at most a vector of values, each to one of the first {@code groupCount} groups. */
-  void add(int[] groups, int groupCount, long[] values, int count) {
+  /** How many words follow a row's count. */
+  int words() {
+    return 2 * terms;
+  }
+
+  /** How many partial aggregates each row gives. */
+  int reports() {
+    return terms + (reportsCounts ? 1 : 0);
+  }
+
+  /** Valid until the next call. */
+  long[] bandsOf(long[] values, int count) {
     for (int i = 0; i < count; i++) {
-      magnitudes[i] = terms.magnitude(values[i]);
-      signs[i] = terms.sign(values[i]);
-      positions[i] = terms.position(values[i]);
+      bands[i] = layout.band(values[i]);
     }
-    sums.reserve(groupCount);
-    sumTerms.add(groups, magnitudes, signs, positions, count);
-    if (squares != null && squareTerms != null) {
-      squares.reserve(groupCount);
-      addSquares(squareTerms, groups, values, count);
-    }
+    return bands;
   }
 
-  private void addSquares(TermCache into, int[] groups, long[] values, int count) {
-    Arrays.fill(signs, 1);
+  /** Adds at most a vector of values, each to the row of its group and band. */
+  void add(Rows totals, int[] rows, long[] values, int count) {
+    int column = totals.width() - words();
     for (int i = 0; i < count; i++) {
-      magnitudes[i] *= magnitudes[i];
-      positions[i] = terms.squarePosition(values[i]);
+      magnitudes[i] = layout.magnitude(values[i]);
+      shifts[i] = layout.shiftInBand(values[i]);
+      long flip = layout.sign(values[i]) >> 1;
+      long low = magnitudes[i] << shifts[i];
+      lows[i] = (low ^ flip) - flip;
+      highs[i] = (shiftedOut(magnitudes[i], shifts[i]) ^ flip) + (flip & ~(low | -low) >>> 63);
     }
-    into.add(groups, magnitudes, signs, positions, count);
+    totals.addWide(column, rows, lows, highs, count);
+    for (int term = 1; term < terms; term++) {
+      for (int i = 0; i < count; i++) {
+        long root = magnitudes[i];
+        long word = term == 1 ? root * root : Math.unsignedMultiplyHigh(root, root);
+        lows[i] = word << 2 * shifts[i];
+        highs[i] = shiftedOut(word, 2 * shifts[i]);
+      }
+      totals.addWide(column + 2 * term, rows, lows, highs, count);
+    }
+  }
+
+  private static long shiftedOut(long word, int shift) {
+    return word >>> 1 >>> (Long.SIZE - 1 - shift);
+  }
+
+  /** Reads one of the {@link #reports} of some rows, as {@link ExactSum#addPart} takes it. */
+  void read(
+      Rows totals, int report, int first, int count, long[] names, long[] high, long[] low) {
+    int column = totals.width() - words();
+    totals.read(column - 2, first, count, names);
+    if (report == terms) {
+      totals.read(column - 1, first, count, low);
+      for (int i = 0; i < count; i++) {
+        names[i] = ExactSum.nameOfCount((int) names[i]);
+        high[i] = 0;
+        low[i] /= GroupTotals.STAMPED_ONE;
+      }
+      return;
+    }
+    totals.read(column + 2 * report, first, count, low);
+    totals.read(column + 2 * report + 1, first, count, high);
     for (int i = 0; i < count; i++) {
-      long root = terms.magnitude(values[i]);
-      magnitudes[i] = Math.unsignedMultiplyHigh(root, root);
-      positions[i] += Long.SIZE;
-    }
-    into.add(groups, magnitudes, signs, positions, count);
-  }
-
-  void beginReading() {
-    sumTerms.flush();
-    sums.beginReading();
-    if (squares != null && squareTerms != null) {
-      squareTerms.flush();
-      squares.beginReading();
-    }
-  }
-
-  /** As {@link LimbWindows#read}. No group's limb comes twice. */
-  int read(int[] groups, long[] limbs, long[] amounts) {
-    int count = sums.read(groups, limbs, amounts);
-    return count == 0 && squares != null ? squares.read(groups, limbs, amounts) : count;
-  }
-
-  long bytes() {
-    return sums.bytes() + (squares == null ? 0 : squares.bytes());
-  }
-
-  @Override
-  public void close() {
-    sums.close();
-    if (squares != null) {
-      squares.close();
+      names[i] = layout.nameOfTerm((int) names[i], report);
     }
   }
 }

@@ -48,8 +48,13 @@ final class GroupTotals implements AutoCloseable {
 
   /** For groups of so many columns. */
   GroupTotals(int width, ScratchBuffers scratch) {
+    this(width, 0, scratch);
+  }
+
+  /** Each row has so many more words after its total, which begin as 0. */
+  GroupTotals(int width, int spareWords, ScratchBuffers scratch) {
     this.width = width;
-    totals = new Rows(scratch.memory, width + 1);
+    totals = new Rows(scratch.memory, width + 1 + spareWords);
     index = new RowHashIndex(totals, width, scratch);
     dense = new DenseGroups(width, scratch.vectorRows);
     keys = new long[width][scratch.vectorRows];

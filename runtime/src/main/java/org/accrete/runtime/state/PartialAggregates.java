@@ -35,8 +35,10 @@ public final class PartialAggregates implements AutoCloseable {
   /** For so many more windows, rows are compared without trying the stamps. */
   private int windowsToCompare;
 
-  /** How many of the counts have been read. The limbs come after them. */
+  /** How many rows have been read, for this one of their {@link GroupSums#reports}. */
   private int rowsRead;
+
+  private int report;
 
   /** For rows of so many columns. */
   public PartialAggregates(Optional<Reduction> reduction, int width, ScratchBuffers scratch) {
@@ -45,11 +47,17 @@ public final class PartialAggregates implements AutoCloseable {
     recent = new RecentRows(width, scratch);
     fresh = new int[scratch.vectorRows];
     distinct = new long[width][scratch.vectorRows];
-    counts = new GroupTotals(groupColumns, scratch);
+    sums =
+        reduction
+            .filter(Reduction::addsValues)
+            .map(sum -> new GroupSums(sum, scratch.vectorRows))
+            .orElse(null);
+    counts =
+        sums == null
+            ? new GroupTotals(groupColumns, scratch)
+            : new GroupTotals(groupColumns + 1, sums.words(), scratch);
     ones = new long[scratch.vectorRows];
     Arrays.fill(ones, reduces ? GroupTotals.STAMPED_ONE : 0);
-    sums =
-        reduction.filter(Reduction::hasLimbs).map(sum -> new GroupSums(sum, scratch)).orElse(null);
   }
 
   /**
@@ -67,16 +75,26 @@ public final class PartialAggregates implements AutoCloseable {
         SelectionVectors.gather(rows, fresh, kept, distinct);
         rows = distinct;
       }
-      counts.add(rows, ones, kept);
+      counts.add(keysOf(rows, kept), ones, kept);
     }
     if (sums != null) {
-      sums.add(counts.lastGroups(), counts.rows().size(), rows[rows.length - 1], kept);
+      sums.add(counts.rows(), counts.lastGroups(), rows[rows.length - 1], kept);
     }
+  }
+
+  /** A sum has a row for each band of a group. Equal rows still meet in one. */
+  private long[][] keysOf(long[][] rows, int count) {
+    if (sums == null) {
+      return rows;
+    }
+    long[][] keys = Arrays.copyOf(rows, groupColumns + 1);
+    keys[groupColumns] = sums.bandsOf(rows[rows.length - 1], count);
+    return keys;
   }
 
   /** Counts all the rows if their stamps show them to be new, and otherwise none. */
   private boolean countByStamps(long[][] rows, long[] keyNumbers, int count) {
-    boolean allNew = counts.countIfStampsRise(rows, keyNumbers, firstStamp, count);
+    boolean allNew = counts.countIfStampsRise(keysOf(rows, count), keyNumbers, firstStamp, count);
     recent.addNew(rows, allNew ? count : 0);
     windowsToCompare = allNew ? 0 : WINDOWS_COMPARED;
     return allNew;
@@ -93,7 +111,7 @@ public final class PartialAggregates implements AutoCloseable {
   }
 
   public long bytes() {
-    return counts.bytes() + (sums == null ? 0 : sums.bytes());
+    return counts.bytes();
   }
 
   /** What it takes besides, until {@link #forgetRows}. */
@@ -106,30 +124,24 @@ public final class PartialAggregates implements AutoCloseable {
     recent.close();
     counts.dropIndex();
     rowsRead = 0;
-    if (sums != null) {
-      sums.beginReading();
-    }
+    report = 0;
   }
 
-  /**
-   * Reads at most a vector, and says how many rows: 0 at the end. A limb that has come to 0 is
-   * among them, since it must supersede what smaller slices may have reported.
-   */
+  /** Reads at most a vector, and says how many rows: 0 at the end. */
   public int read(long slice, long[][] into) {
-    if (reduces) {
-      Arrays.fill(into[groupColumns], ExactSum.COUNT);
-      Arrays.fill(into[into.length - 2], slice);
-    }
-    return rowsRead == counts.rows().size() && sums != null
-        ? readLimbs(sums, into)
-        : readCounts(into);
-  }
-
-  private int readCounts(long[][] into) {
     Rows totals = counts.rows();
+    if (rowsRead == totals.size() && sums != null && report + 1 < sums.reports()) {
+      report++;
+      rowsRead = 0;
+    }
     int count = Math.min(fresh.length, totals.size() - rowsRead);
-    if (reduces) {
-      long[] amounts = into[into.length - 1];
+    if (sums != null) {
+      int part = groupColumns;
+      Arrays.fill(into[part + 1], slice);
+      sums.read(totals, report, rowsRead, count, into[part], into[part + 2], into[part + 3]);
+    } else if (reduces) {
+      Arrays.fill(into[groupColumns], slice);
+      long[] amounts = into[groupColumns + 1];
       totals.read(groupColumns, rowsRead, count, amounts);
       for (int i = 0; i < count; i++) {
         amounts[i] /= GroupTotals.STAMPED_ONE;
@@ -142,20 +154,9 @@ public final class PartialAggregates implements AutoCloseable {
     return count;
   }
 
-  private int readLimbs(GroupSums from, long[][] into) {
-    int count = from.read(fresh, into[groupColumns], into[into.length - 1]);
-    for (int column = 0; column < groupColumns; column++) {
-      counts.rows().gather(column, fresh, count, into[column]);
-    }
-    return count;
-  }
-
   @Override
   public void close() {
     recent.close();
     counts.close();
-    if (sums != null) {
-      sums.close();
-    }
   }
 }

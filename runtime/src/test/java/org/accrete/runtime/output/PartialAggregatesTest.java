@@ -186,6 +186,6 @@ class PartialAggregatesTest {
   }
 
   private static int widthOf(Reduction reduction) {
-    return reduction.hasLimbs() ? 4 : 3;
+    return 1 + reduction.partialColumns();
   }
 }

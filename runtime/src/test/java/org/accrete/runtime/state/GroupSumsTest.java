@@ -3,6 +3,8 @@ package org.accrete.runtime.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import java.math.BigInteger;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,27 +27,28 @@ class GroupSumsTest {
     0, Double.MIN_VALUE, -Double.MAX_VALUE, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY
   };
 
-  /** Every limb of a part must be read from the whole too, or the part's would still count. */
+  /** Every term of a slice must be read from a larger one too, or it would still count. */
   @ParameterizedTest
   @EnumSource(names = {"NUMBER", "UNSIGNED", "FLOAT"})
-  void limbsAreThoseOfEachValueByItselfAddedUp(Type type) {
+  void termsAreThoseOfEachValueByItselfAddedUp(Type type) {
     Reduction reduction = new Reduction(Reduction.Function.STDDEV, type, 1, Reduction.Phase.TOTAL);
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
       int[] groups = random.ints(200, 0, 1 + seed).toArray();
       int scales = 1 + random.nextInt(300);
       long[] values = LongStream.generate(() -> draw(type, scales, random)).limit(200).toArray();
-      Map<List<Long>, Long> parts = new HashMap<>();
+      Map<List<Long>, BigInteger> parts = new HashMap<>();
       ExactSum expected = new ExactSum(type, reduction.function());
       for (int i = 0; i < values.length; i++) {
-        limbs(reduction, new int[] {groups[i]}, new long[] {values[i]})
-            .forEach((limb, amount) -> parts.merge(limb, amount, Long::sum));
+        terms(reduction, new int[] {groups[i]}, new long[] {values[i]})
+            .forEach((term, amount) -> parts.merge(term, amount, BigInteger::add));
         expected.add(values[i]);
       }
-      Map<List<Long>, Long> whole = limbs(reduction, groups, values);
+      Map<List<Long>, BigInteger> whole = terms(reduction, groups, values);
       assertEquals(parts, whole, "seed " + seed);
       ExactSum actual = new ExactSum(type, reduction.function());
-      whole.forEach((limb, amount) -> actual.addLimb(limb.getLast().intValue(), amount));
+      whole.forEach((term, amount) -> actual.addPart(term.getLast(), amount.shiftRight(Long.SIZE).longValue(), amount.longValue()));
+      assertEquals(values.length, actual.count(), "seed " + seed);
       assertEquals(expected.integer(), actual.integer(), "seed " + seed);
     }
   }
@@ -63,28 +66,30 @@ class GroupSumsTest {
             : Math.scalb(random.nextInt(-9, 10) / 3.0, random.nextInt(scales)));
   }
 
-  private static Map<List<Long>, Long> limbs(Reduction reduction, int[] groups, long[] values) {
-    Map<List<Long>, Long> limbs = new HashMap<>();
+  /** By group and name. */
+  private static Map<List<Long>, BigInteger> terms(Reduction reduction, int[] groups, long[] values) {
+    Map<List<Long>, BigInteger> terms = new HashMap<>();
     ScratchBuffers scratch =
         new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
-    try (GroupSums sums = new GroupSums(reduction, scratch)) {
+    try (PartialAggregates sums = new PartialAggregates(Optional.of(reduction), 3, scratch)) {
       for (int at = 0; at < values.length; at += VECTOR_ROWS) {
         int end = Math.min(values.length, at + VECTOR_ROWS);
-        sums.add(
-            Arrays.copyOfRange(groups, at, end),
-            100,
-            Arrays.copyOfRange(values, at, end),
-            end - at);
+        long[] keys = LongStream.range(at, end).toArray();
+        long[] group = Arrays.stream(groups, at, end).asLongStream().toArray();
+        sums.add(new long[][] {group, keys, Arrays.copyOfRange(values, at, end), keys}, end - at);
       }
-      int[] read = new int[VECTOR_ROWS];
-      long[][] into = new long[2][VECTOR_ROWS];
+      long[][] into = new long[5][VECTOR_ROWS];
       sums.beginReading();
-      for (int count; (count = sums.read(read, into[0], into[1])) > 0; ) {
+      for (int count; (count = sums.read(0, into)) > 0; ) {
         for (int i = 0; i < count; i++) {
-          assertNull(limbs.put(List.of((long) read[i], into[0][i]), into[1][i]));
+          BigInteger amount =
+              BigInteger.valueOf(into[3][i])
+                  .shiftLeft(Long.SIZE)
+                  .add(new BigInteger(Long.toUnsignedString(into[4][i])));
+          assertNull(terms.put(List.of(into[0][i], into[1][i]), amount));
         }
       }
     }
-    return limbs;
+    return terms;
   }
 }

@@ -167,8 +167,8 @@ final class StageInterpreter {
     }
 
     List<Value> part = new ArrayList<>(derived.subList(0, reduction.groupColumns()));
-    part.addAll(Collections.nCopies(reduction.hasLimbs() ? 2 : 1, Value.of(accumulated.size())));
-    part.add(Value.of(reduction.hasLimbs() ? derived.getLast().encode(symbols) : 0));
+    part.addAll(Collections.nCopies(reduction.partialColumns() - 1, Value.of(accumulated.size())));
+    part.add(Value.of(reduction.addsValues() ? derived.getLast().encode(symbols) : 0));
     apply(
         new Step.Emit(step.store(), IntStream.range(0, part.size()).boxed().toList()),
         partition,
