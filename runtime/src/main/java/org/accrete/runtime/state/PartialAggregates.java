@@ -29,6 +29,9 @@ public final class PartialAggregates implements AutoCloseable {
 
   private final long[] ones;
 
+  /** Present once the stamps have met a repeat. */
+  private @Nullable AdjacentRepeats neighbours;
+
   /** The stamp of key number 0. */
   private long firstStamp = 1;
 
@@ -65,6 +68,15 @@ public final class PartialAggregates implements AutoCloseable {
    * column has the numbers of their scanned keys.
    */
   public void add(long[][] numbered, int count) {
+    if (neighbours != null && windowsToCompare == 0) {
+      int kept = neighbours.drop(numbered, count);
+      addRows(kept < count ? neighbours.kept() : numbered, kept);
+    } else {
+      addRows(numbered, count);
+    }
+  }
+
+  private void addRows(long[][] numbered, int count) {
     long[][] rows = Arrays.copyOf(numbered, distinct.length);
     int kept = count;
     if (!reduces) {
@@ -97,6 +109,9 @@ public final class PartialAggregates implements AutoCloseable {
     boolean allNew = counts.countIfStampsRise(keysOf(rows, count), keyNumbers, firstStamp, count);
     recent.addNew(rows, allNew ? count : 0);
     windowsToCompare = allNew ? 0 : WINDOWS_COMPARED;
+    if (!allNew && neighbours == null) {
+      neighbours = new AdjacentRepeats(rows.length + 1, fresh.length);
+    }
     return allNew;
   }
 
