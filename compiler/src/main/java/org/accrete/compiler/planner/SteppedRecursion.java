@@ -73,7 +73,7 @@ final class SteppedRecursion {
 
   /** Whether the rule's errors are checked step by step. */
   boolean checks(Rule rule) {
-    return rules.order().isRecursive(rule);
+    return rules.applies(rule);
   }
 
   /** Its verdict comes with this rule, after those that give its starting rows. */
@@ -130,7 +130,7 @@ final class SteppedRecursion {
             .orElse(Step.NONE);
     worklist.needAll(tablesOf(last));
     marks.needFinished(last);
-    if (!worklist.needAll(rules.inputs())) {
+    if (!worklist.needAll(rules.inputsAfter(last))) {
       return CheckResult.PENDING;
     }
     while (true) {
@@ -158,6 +158,7 @@ final class SteppedRecursion {
     if (rules.carriedBy(last).stream().anyMatch(name -> rowsOf(name).rows() > 0)) {
       return next.add(last.number() + 1);
     }
+    rules.fixedStartAfter(last).ifPresent(next::add);
     boolean isKnown = true;
     for (Map.Entry<String, Integer> start : rules.starts().entrySet()) {
       isKnown &=
@@ -167,7 +168,7 @@ final class SteppedRecursion {
   }
 
   private Optional<String> refusal(Step step) {
-    Rule rule = rules.order().rules().stream().filter(this::checks).findFirst().orElseThrow();
+    Rule rule = rules.order().rules().stream().filter(rules.order()::isRecursive).findFirst().orElseThrow();
     String name = rule.head().relation();
     if (step.number() > LARGEST_STEP || step.number() < -LARGEST_STEP) {
       return Optional.of(
@@ -203,7 +204,7 @@ final class SteppedRecursion {
 
   /** What is made of finished relations alone has the same name in the next step. */
   private void keepUnchanging(LogicalProgram program) {
-    Set<String> unchanging = new HashSet<>(rules.inputs());
+    Set<String> unchanging = new HashSet<>(rules.inputsAfter(last));
     for (LogicalProgram.Stratum stratum : program.strata()) {
       if (unchanging.containsAll(stratum.inputs())) {
         unchanging.addAll(stratum.names());

@@ -51,7 +51,7 @@ public final class StepProgram {
     this.step = step;
     this.context = context;
     order = steps.order();
-    Lists.concat(steps.inputs(), Lists.concat(steps.carriedBy(last), steps.keptBy(last)))
+    Lists.concat(steps.inputsAfter(last), Lists.concat(steps.carriedBy(last), steps.keptBy(last)))
         .forEach(name -> inputs.put(name, finished.apply(name)));
     for (Relation relation : order.relations()) {
       String name = relation.name();

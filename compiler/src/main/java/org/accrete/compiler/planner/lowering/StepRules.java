@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.lowering;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,8 +22,8 @@ import org.accrete.compiler.program.Term;
 import org.accrete.core.plan.Store.Merge;
 
 /**
- * The rules that each step of a recursion applies. What needs no row of the recursion is derived
- * beforehand, in ordinary relations: its starting rows, and the steps at which a rule applies
+ * The rules that each step of a recursion applies. Two kinds of ordinary relation are derived
+ * beforehand: the starting rows whose step the data decides, and the steps at which a rule applies
  * although the last few were empty.
  */
 public final class StepRules {
@@ -29,6 +31,7 @@ public final class StepRules {
   private final List<Rule> rules = new ArrayList<>();
   private final List<Rule> schedules = new ArrayList<>();
   private final Map<String, Integer> starts = new LinkedHashMap<>();
+  private final NavigableSet<Long> fixedStarts = new TreeSet<>();
   private final List<String> kept = new ArrayList<>();
 
   /** By relation, how many steps back it is read. */
@@ -46,9 +49,12 @@ public final class StepRules {
       Function<Relation, List<Clause>> given,
       List<Rule> readers) {
     this.order = order;
-    order.rules().stream().filter(order::isRecursive).forEach(rules::add);
+    order.rules().stream().filter(this::applies).forEach(rules::add);
     for (Rule rule : order.rules()) {
       order.scheduleOf(rule).ifPresent(body -> addSchedule(rule, body, scope));
+      if (!order.isRecursive(rule)) {
+        offsetsIn(rule).onlyStep().ifPresent(fixedStarts::add);
+      }
     }
     for (Relation relation : order.relations()) {
       addStartingRows(relation, given.apply(relation), scope);
@@ -63,6 +69,12 @@ public final class StepRules {
     }
   }
 
+  /** Whether the steps apply this rule of the program, and so check it for errors. */
+  public boolean applies(Rule rule) {
+    return order.isRecursive(rule)
+        || (order.contains(rule.head().relation()) && offsetsIn(rule).onlyStep().isPresent());
+  }
+
   private void addSchedule(Rule rule, List<Literal> body, LoweringScope scope) {
     String name = "steps of rule " + (rule.number() + 1);
     Literal.Atom head = new Literal.Atom(name, List.of(order.stepOf(rule.head())));
@@ -74,7 +86,7 @@ public final class StepRules {
   private void addStartingRows(Relation relation, List<Clause> given, LoweringScope scope) {
     List<Clause> clauses = new ArrayList<>(given);
     order.rules().stream()
-        .filter(rule -> rule.head().relation().equals(relation.name()) && !order.isRecursive(rule))
+        .filter(rule -> rule.head().relation().equals(relation.name()) && !applies(rule))
         .forEach(rule -> clauses.addAll(clausesOf(rule, scope)));
     if (!clauses.isEmpty()) {
       String name = "starting rows of " + relation.name();
@@ -106,15 +118,21 @@ public final class StepRules {
     return starts;
   }
 
+  /** The next step that a starting rule names by a constant. */
+  public Optional<Long> fixedStartAfter(Step last) {
+    return Optional.ofNullable(fixedStarts.higher(last.number()));
+  }
+
   /** The relations of which some rows outlast their step. */
   public List<String> kept() {
     return kept;
   }
 
-  /** The finished relations that the steps read. */
-  public List<String> inputs() {
+  /** The finished relations that later steps read. */
+  public List<String> inputsAfter(Step last) {
     List<String> read =
         rules.stream()
+            .filter(rule -> offsetsIn(rule).onlyStep().orElse(Long.MAX_VALUE) > last.number())
             .flatMap(rule -> rule.body().stream())
             .flatMap(Literal::relations)
             .filter(name -> !order.contains(name))
