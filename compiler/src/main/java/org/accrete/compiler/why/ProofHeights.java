@@ -158,7 +158,7 @@ final class ProofHeights {
     }
   }
 
-  private List<Term> keyOf(Literal.Atom row) {
+  List<Term> keyOf(Literal.Atom row) {
     boolean merges = program.original(row.relation()).mark().improves();
     return merges ? Literals.key(row.arguments()) : row.arguments();
   }

@@ -133,7 +133,7 @@ final class ProofQuery {
     List<Members> members =
         members(stratum, all, cone, count -> inRounds ? countedBy(count, heights) : List.of());
     if (inRounds) {
-      heights.addRounds(search.rounds(), stratum.isOrdered() ? cone : this::asked);
+      heights.addRounds(search.rounds(), stratum.isOrdered() ? keysBeneath(stratum, heights) : this::asked);
     } else {
       measure(heights, all, members);
     }
@@ -157,6 +157,20 @@ final class ProofQuery {
       }
     }
     walk(stratum, chosen, members, used);
+  }
+
+  /** The keys that the asked rows could rest on. Unlike the cone, they depend on no height. */
+  private UnaryOperator<Literal.Atom> keysBeneath(Stratum stratum, ProofHeights heights) {
+    UnaryOperator<Literal.Atom> beneath =
+        row -> helper("beneath", new Literal.Atom(row.relation(), heights.keyOf(row)));
+    stratum.relations().stream()
+        .map(this::anyRow)
+        .forEach(row -> program.rule(beneath.apply(row), List.of(asked(row))));
+    for (Rule rule : stratum.rules()) {
+      Candidates all = candidates(rule, beneath, (_, body) -> body);
+      widenCone(stratum, all.rows, all.body, beneath);
+    }
+    return beneath;
   }
 
   /** Adds the rows of the recursion that these matches of the body read, within aggregates too. */

@@ -123,7 +123,7 @@ public final class PassGraph {
         && fragmented.accumulations().stream()
             .filter(each -> each.number() == pass)
             .flatMap(each -> each.reduction().stream())
-            .anyMatch(reduction -> !reduction.hasLimbs())
+            .anyMatch(reduction -> !reduction.addsValues())
         && fragmented.plan().pipelines().stream()
             .flatMap(pipeline -> pipeline.steps().stream())
             .noneMatch(step -> step instanceof Step.Emit emit && emit.store() == pass);
