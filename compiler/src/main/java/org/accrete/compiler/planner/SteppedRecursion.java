@@ -168,7 +168,8 @@ final class SteppedRecursion {
   }
 
   private Optional<String> refusal(Step step) {
-    Rule rule = rules.order().rules().stream().filter(rules.order()::isRecursive).findFirst().orElseThrow();
+    Rule rule =
+        rules.order().rules().stream().filter(rules.order()::isRecursive).findFirst().orElseThrow();
     String name = rule.head().relation();
     if (step.number() > LARGEST_STEP || step.number() < -LARGEST_STEP) {
       return Optional.of(
@@ -196,10 +197,11 @@ final class SteppedRecursion {
     StratumRegistrar.enter(optimized, worklist);
     optimized.needed().forEach(each -> worklist.expect(each.renamed(program::oneStepLater)));
     keepUnchanging(optimized);
-    if (!worklist.needAll(optimized.answers())) {
-      return CheckResult.PENDING;
-    }
-    return disabledPasses.contains(Program.ERROR_CHECKS) ? CheckResult.CLEARED : check(plan);
+    boolean isDerived = worklist.needAll(optimized.answers());
+    // The checks run beside the step, so that what both read is derived once.
+    CheckResult verdict =
+        disabledPasses.contains(Program.ERROR_CHECKS) ? CheckResult.CLEARED : check(plan);
+    return isDerived ? verdict : CheckResult.PENDING;
   }
 
   /** What is made of finished relations alone has the same name in the next step. */

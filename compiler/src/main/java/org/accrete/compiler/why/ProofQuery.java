@@ -133,7 +133,8 @@ final class ProofQuery {
     List<Members> members =
         members(stratum, all, cone, count -> inRounds ? countedBy(count, heights) : List.of());
     if (inRounds) {
-      heights.addRounds(search.rounds(), stratum.isOrdered() ? keysBeneath(stratum, heights) : this::asked);
+      heights.addRounds(
+          search.rounds(), stratum.isOrdered() ? keysBeneath(stratum, heights) : this::asked);
     } else {
       measure(heights, all, members);
     }

@@ -28,8 +28,8 @@ public record Reduction(Function function, Type type, int groupColumns, Phase ph
     WHOLE,
     /**
      * (key, anything, value) to a few rows of (key, part, slice, high, low), all numbers. Each is a
-     * named part of an exact sum, in 128 bits. The slice says which rows were reduced. {@code COUNT}
-     * has just (key, slice, count).
+     * named part of an exact sum, in 128 bits. The slice says which rows were reduced. {@code
+     * COUNT} has just (key, slice, count).
      */
     PARTIAL,
     /** The rows of {@code PARTIAL} to (key, result, error code). */

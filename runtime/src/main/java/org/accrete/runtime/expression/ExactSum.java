@@ -101,7 +101,9 @@ public final class ExactSum {
     if (hasSquares) {
       addTerm(magnitude * magnitude, 1, squarePosition(position(value)));
       addTerm(
-          Math.unsignedMultiplyHigh(magnitude, magnitude), 1, squarePosition(position(value)) + Long.SIZE);
+          Math.unsignedMultiplyHigh(magnitude, magnitude),
+          1,
+          squarePosition(position(value)) + Long.SIZE);
     }
   }
 

@@ -80,8 +80,7 @@ final class GroupSums {
   }
 
   /** Reads one of the {@link #reports} of some rows, as {@link ExactSum#addPart} takes it. */
-  void read(
-      Rows totals, int report, int first, int count, long[] names, long[] high, long[] low) {
+  void read(Rows totals, int report, int first, int count, long[] names, long[] high, long[] low) {
     int column = totals.width() - words();
     totals.read(column - 2, first, count, names);
     if (report == terms) {

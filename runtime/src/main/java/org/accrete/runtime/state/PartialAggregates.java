@@ -5,7 +5,6 @@ import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
-import org.accrete.runtime.expression.ExactSum;
 import org.jspecify.annotations.Nullable;
 
 /**

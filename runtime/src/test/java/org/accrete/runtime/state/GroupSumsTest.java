@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.math.BigInteger;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.SymbolDictionary;
@@ -47,7 +47,9 @@ class GroupSumsTest {
       Map<List<Long>, BigInteger> whole = terms(reduction, groups, values);
       assertEquals(parts, whole, "seed " + seed);
       ExactSum actual = new ExactSum(type, reduction.function());
-      whole.forEach((term, amount) -> actual.addPart(term.getLast(), amount.shiftRight(Long.SIZE).longValue(), amount.longValue()));
+      whole.forEach((term, amount) ->
+          actual.addPart(
+              term.getLast(), amount.shiftRight(Long.SIZE).longValue(), amount.longValue()));
       assertEquals(values.length, actual.count(), "seed " + seed);
       assertEquals(expected.integer(), actual.integer(), "seed " + seed);
     }
@@ -67,7 +69,8 @@ class GroupSumsTest {
   }
 
   /** By group and name. */
-  private static Map<List<Long>, BigInteger> terms(Reduction reduction, int[] groups, long[] values) {
+  private static Map<List<Long>, BigInteger> terms(
+      Reduction reduction, int[] groups, long[] values) {
     Map<List<Long>, BigInteger> terms = new HashMap<>();
     ScratchBuffers scratch =
         new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);

@@ -118,7 +118,10 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       for (long each : bits) {
         Value number = Value.of((long) partition << Integer.SIZE | rows.size());
         rows.add(
-            extended(reduction.addsValues() ? extended(key, number, number) : key, number, Value.of(each)));
+            extended(
+                reduction.addsValues() ? extended(key, number, number) : key,
+                number,
+                Value.of(each)));
       }
       return rows;
     }

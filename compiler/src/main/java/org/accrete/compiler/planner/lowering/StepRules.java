@@ -1,13 +1,13 @@
 package org.accrete.compiler.planner.lowering;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.accrete.compiler.check.StepOffsets;
 import org.accrete.compiler.check.StepOrder;

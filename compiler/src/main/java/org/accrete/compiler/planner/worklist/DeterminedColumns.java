@@ -12,8 +12,8 @@ import org.accrete.core.plan.Expression.Register;
 
 /**
  * An aggregate's rows have every column that tells its matches apart. Beside a unique key, the
- * other columns of that relation tell nothing more, so they need not be sent, nor read unless a test or
- * the value needs them. Those that join other atoms stay, since a plan may scan by them.
+ * other columns of that relation tell nothing more, so they need not be sent, nor read unless a
+ * test or the value needs them. Those that join other atoms stay, since a plan may scan by them.
  *
  * <p>It is no logical pass, since an append may end the proof, and the names by which views and
  * saved aggregates are followed must not change then.
