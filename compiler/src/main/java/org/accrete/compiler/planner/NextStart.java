@@ -9,7 +9,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
-import org.accrete.compiler.planner.lowering.Step;
+import org.accrete.compiler.planner.lowering.RecursionStep;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
@@ -26,7 +26,7 @@ import org.accrete.core.table.Statistics.ColumnBounds;
 record NextStart(RelationStats starts, int column, Worklist worklist) {
 
   /** Passes on the first that comes after this step, if any does. False until that is known. */
-  boolean after(Step last, LongConsumer found) {
+  boolean after(RecursionStep last, LongConsumer found) {
     if (starts.rows() == 0) {
       return true;
     }

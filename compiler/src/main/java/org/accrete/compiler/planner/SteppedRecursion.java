@@ -12,7 +12,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
-import org.accrete.compiler.planner.lowering.Step;
+import org.accrete.compiler.planner.lowering.RecursionStep;
 import org.accrete.compiler.planner.lowering.StepProgram;
 import org.accrete.compiler.planner.lowering.StepRules;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -44,7 +44,7 @@ final class SteppedRecursion {
   private final List<String> disabledPasses;
   private final StepMarks marks;
   private @Nullable CheckResult progress;
-  private Step last = Step.NONE;
+  private RecursionStep last = RecursionStep.NONE;
   private boolean isNeeded;
 
   SteppedRecursion(StepRules rules, List<String> disabledPasses, Worklist worklist) {
@@ -83,7 +83,7 @@ final class SteppedRecursion {
 
   /** Needs what is missing to tell whether some step fails the query. */
   CheckResult verdict() {
-    Optional<Step> end = marks.end();
+    Optional<RecursionStep> end = marks.end();
     end.ifPresent(marks::needEnd);
     return end.isPresent() ? CheckResult.CLEARED : advance();
   }
@@ -116,7 +116,7 @@ final class SteppedRecursion {
   }
 
   private CheckResult search() {
-    Optional<Step> end = marks.end().filter(step -> exist(rules.keptBy(step)));
+    Optional<RecursionStep> end = marks.end().filter(step -> exist(rules.keptBy(step)));
     if (end.isPresent()) {
       last = end.get();
       worklist.needAll(rules.keptBy(last));
@@ -126,8 +126,8 @@ final class SteppedRecursion {
     last =
         marks.finished().stream()
             .filter(step -> exist(tablesOf(step)))
-            .max(Comparator.comparingLong(Step::count))
-            .orElse(Step.NONE);
+            .max(Comparator.comparingLong(RecursionStep::count))
+            .orElse(RecursionStep.NONE);
     worklist.needAll(tablesOf(last));
     marks.needFinished(last);
     if (!worklist.needAll(rules.inputsAfter(last))) {
@@ -143,7 +143,7 @@ final class SteppedRecursion {
         return CheckResult.CLEARED;
       }
       marks.needFinished(last);
-      Step step = last.followedBy(next.stream().min(Long::compare).orElseThrow());
+      RecursionStep step = last.followedBy(next.stream().min(Long::compare).orElseThrow());
       CheckResult result =
           refusal(step).map(why -> CheckResult.of(Optional.of(why))).orElseGet(() -> derive(step));
       if (!result.equals(CheckResult.CLEARED)) {
@@ -167,7 +167,7 @@ final class SteppedRecursion {
     return isKnown;
   }
 
-  private Optional<String> refusal(Step step) {
+  private Optional<String> refusal(RecursionStep step) {
     Rule rule =
         rules.order().rules().stream().filter(rules.order()::isRecursive).findFirst().orElseThrow();
     String name = rule.head().relation();
@@ -185,7 +185,7 @@ final class SteppedRecursion {
     return Optional.empty();
   }
 
-  private CheckResult derive(Step step) {
+  private CheckResult derive(RecursionStep step) {
     StepProgram program =
         new StepProgram(rules, last, step, this::rowsOf, context.beforeAnyStage());
     // A view would outlive the query, and what no step changes is kept for the next in any case.
@@ -230,7 +230,7 @@ final class SteppedRecursion {
         .orElse(CheckResult.CLEARED);
   }
 
-  private List<String> tablesOf(Step step) {
+  private List<String> tablesOf(RecursionStep step) {
     return Lists.concat(rules.carriedBy(step), rules.keptBy(step));
   }
 

@@ -155,7 +155,8 @@ public final class ProgramLowering {
     StepRules rules = new StepRules(order, scope, this::copiesOfGiven, readers);
     stepped.add(rules);
     var method =
-        new Definition.BySteps(Lists.concat(stratum.relations(), rules.inputsAfter(Step.NONE)));
+        new Definition.BySteps(
+            Lists.concat(stratum.relations(), rules.inputsAfter(RecursionStep.NONE)));
     for (Relation each : order.relations()) {
       scope.define(
           new Definition(each.name(), each.readTypes(), Merge.SET, form(each), List.of(), method));

@@ -30,7 +30,7 @@ import org.accrete.core.columns.Type;
 public final class StepProgram {
   private final StepRules steps;
   private final StepOrder order;
-  private final Step step;
+  private final RecursionStep step;
   private final PlanningContext context;
   private final Map<String, RelationStats> inputs = new LinkedHashMap<>();
   private final Map<String, Relation> declared = new HashMap<>();
@@ -43,8 +43,8 @@ public final class StepProgram {
   /** {@code finished} has the rules' inputs, and the tables that the last step left. */
   public StepProgram(
       StepRules steps,
-      Step last,
-      Step step,
+      RecursionStep last,
+      RecursionStep step,
       Function<String, RelationStats> finished,
       PlanningContext context) {
     this.steps = steps;
@@ -92,7 +92,7 @@ public final class StepProgram {
     return successors.getOrDefault(relation, relation);
   }
 
-  private void declareKept(String name, Step last) {
+  private void declareKept(String name, RecursionStep last) {
     declare(step.newlyKept(name), typesRead(name), Mark.NONE, true);
     for (String merged : Lists.without(step.keptEarlier(name), last.kept(name))) {
       declare(merged, typesRead(name), Mark.NONE, true);

@@ -119,7 +119,7 @@ public final class StepRules {
   }
 
   /** The next step that a starting rule names by a constant. */
-  public Optional<Long> fixedStartAfter(Step last) {
+  public Optional<Long> fixedStartAfter(RecursionStep last) {
     return Optional.ofNullable(fixedStarts.higher(last.number()));
   }
 
@@ -129,7 +129,7 @@ public final class StepRules {
   }
 
   /** The finished relations that later steps read. */
-  public List<String> inputsAfter(Step last) {
+  public List<String> inputsAfter(RecursionStep last) {
     List<String> read =
         rules.stream()
             .filter(rule -> offsetsIn(rule).onlyStep().orElse(Long.MAX_VALUE) > last.number())
@@ -141,7 +141,7 @@ public final class StepRules {
   }
 
   /** The tables of this step and the last few that later steps read. */
-  public List<String> carriedBy(Step step) {
+  public List<String> carriedBy(RecursionStep step) {
     List<String> tables = new ArrayList<>();
     for (Relation relation : order.relations()) {
       long depth = step.count() == 0 ? 0 : depths.getOrDefault(relation.name(), 0L);
@@ -152,7 +152,7 @@ public final class StepRules {
     return tables;
   }
 
-  public List<String> keptBy(Step step) {
+  public List<String> keptBy(RecursionStep step) {
     return kept.stream().flatMap(name -> step.kept(name).stream()).toList();
   }
 

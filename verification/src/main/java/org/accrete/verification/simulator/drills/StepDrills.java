@@ -25,16 +25,6 @@ import org.accrete.verification.simulator.FaultType;
 final class StepDrills {
   private static final int MODULUS = 1_000_003;
 
-  private static final String WALKS =
-      """
-      .decl edge(from: number, to: number) .input edge
-      .decl walks(step: number, vertex: number, n: number)
-      walks(0, v, 1) :- edge(v, _).
-      walks(i + 1, v, (s + 1) %% %d) :- walks(i, v, _), i < %d, s = sum n : { edge(u, v), walks(i, u, n) }.
-      .decl last(vertex: number, n: number) .output last
-      last(v, n) :- walks(%2$d, v, n).
-      """;
-
   static final List<Drill> ALL =
       List.of(
           new Drill(
@@ -106,7 +96,16 @@ final class StepDrills {
         walks[vertex] = (sums[vertex] + 1) % MODULUS;
       }
     }
-    String text = WALKS.formatted(MODULUS, steps);
+    String text =
+        """
+        .decl edge(from: number, to: number) .input edge
+        .decl walks(step: number, vertex: number, n: number)
+        walks(0, v, 1) :- edge(v, _).
+        walks(i + 1, v, (s + 1) %% %d) :- walks(i, v, _), i < %d, s = sum n : { edge(u, v), walks(i, u, n) }.
+        .decl last(vertex: number, n: number) .output last
+        last(v, n) :- walks(%2$d, v, n).
+        """
+            .formatted(MODULUS, steps);
     return new Example(
         text,
         Compiler.compile(Example.FILE, text),

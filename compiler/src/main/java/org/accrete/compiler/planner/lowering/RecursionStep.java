@@ -10,15 +10,15 @@ import java.util.List;
  * @param number the value of the counters
  * @param since the first of the consecutive steps that lead to it. Those just before are empty
  */
-public record Step(long count, long number, long since) {
+public record RecursionStep(long count, long number, long since) {
   /** So many tables of kept rows are merged into one, so a query holds few however long it runs. */
   private static final int FAN_IN = 16;
 
   /** Before the first. */
-  public static final Step NONE = new Step(0, Long.MIN_VALUE, Long.MAX_VALUE);
+  public static final RecursionStep NONE = new RecursionStep(0, Long.MIN_VALUE, Long.MAX_VALUE);
 
-  public Step followedBy(long next) {
-    return new Step(count + 1, next, count > 0 && next == number + 1 ? since : next);
+  public RecursionStep followedBy(long next) {
+    return new RecursionStep(count + 1, next, count > 0 && next == number + 1 ? since : next);
   }
 
   /** The rows that a relation has so many steps before this one, without their counter. */
