@@ -68,7 +68,7 @@ final class GroupSums {
       for (int i = 0; i < count; i++) {
         long root = magnitudes[i];
         long word = term == 1 ? root * root : Math.unsignedMultiplyHigh(root, root);
-        lows[i] = word << 2 * shifts[i];
+        lows[i] = word << (2 * shifts[i]);
         highs[i] = shiftedOut(word, 2 * shifts[i]);
       }
       totals.addWide(column + 2 * term, rows, lows, highs, count);
