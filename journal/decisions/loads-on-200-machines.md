@@ -2,7 +2,11 @@
 
 ## The problem
 [On 200 machines](../runs/200-machines-with-tasks.md) the forest's load took 217 s: 42 for staging, 117 for the pass, and 57 for the last copies. A second run, of `02188100`, took 37 and 179 s, and still lacked copies 40 s later.
-The causes below come from that run's samples, from profiles of its leader and of one worker, and from models. **No remedy had run on more than one machine when this was written.**
+The causes below come from that run's samples, from profiles of its leader and of one worker, and from models.
+
+## The answer
+A third run, of `fdbf7e5e`, took **170 s**: 21 for staging, 130 for the pass, and 20 for the last copies. It is a single run, on other machines, so it does not tell the remedies' gains apart.
+It lacked the direct writes, the factor of 1.6, the rule for owners that are behind, and the verdicts that stand. **Those had not run on more than one machine when this was written.**
 
 ## A leader without partitions
 A spared coordinator owned one partition, so it fetched every broadcast table and made a part of every load. It now holds none, and the class that weighted the shares is gone. The rule is the same for one thread from 20 nodes on, so the simulator meets it.
@@ -60,7 +64,7 @@ Its trace showed a task that waited for a slow owner's copy being dealt to that 
 Writing into the cache took 12% of a worker's time, and each machine read 2.3 GB back. A large copy now gets its parity as it arrives (`StreamedDraft`). A cold one is written with `O_DIRECT`, and so is a backup's once the node's files outgrow half of the cache.
 
 On one machine with ample memory, where a page costs little, the disk threads took 3.9 processor seconds for 60 million rows both before and after. **So the gain is expected, and not measured.** The cost is that a backup which takes over reads its parts from disk.
-We first dropped such copies from the cache after ten seconds, in "Let copies for other owners leave a short page cache, and copy ranges less". That still paid for every page.
+We first dropped such copies from the cache after ten seconds, in "Let copies for other owners leave a short page cache, and copy ranges less". That still paid for every page, and in the third run each machine still read 2.8 GB back.
 
 ## Sorting twice
 Packing sorted rows into runs, and merging them again, took a fifth of that worker's time. Makers that starve leave their places, so a node holds up to four attempts, and each reserved eight bytes for every value. They now reserve what their narrow columns hold. Four attempts of 25.6 million edges then just fit in a node of 6 GB.
