@@ -12,16 +12,10 @@ public final class Hashing {
 
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-  /** A trial: if positive, keys are positions of so many bits, and their hashes keep their order. */
-  public static final int POSITION_BITS = Integer.getInteger("accrete.positions", 0);
-
   private Hashing() {}
 
   /** Extends a key's hash by one column's {@linkplain Type#portableBits portable bits}. */
   public static long extend(long hash, long bits) {
-    if (POSITION_BITS > 0 && hash == SEED) {
-      return Long.rotateRight(bits, POSITION_BITS);
-    }
     long x = (hash ^ bits) * GOLDEN_RATIO;
     x = (x ^ (x >>> 32)) * 0xD6E8FEB86659FD93L;
     return x ^ (x >>> 32);
@@ -38,12 +32,6 @@ public final class Hashing {
 
   /** Extends {@code hashes[0..rows)} by one column each. */
   public static void extendAll(long[] hashes, long[] values, long portableBits, int rows) {
-    if (POSITION_BITS > 0 && rows > 0 && hashes[0] == SEED) {
-      for (int row = 0; row < rows; row++) {
-        hashes[row] = Long.rotateRight(values[row] & portableBits, POSITION_BITS);
-      }
-      return;
-    }
     for (int row = 0; row < rows; row++) {
       hashes[row] = extend(hashes[row], values[row] & portableBits);
     }
@@ -56,9 +44,6 @@ public final class Hashing {
 
   /** Undoes {@link #ofOne}. The factors are the inverses of those in {@link #extend}. */
   public static long invert(long hash) {
-    if (POSITION_BITS > 0) {
-      return Long.rotateLeft(hash, POSITION_BITS);
-    }
     long x = (hash ^ (hash >>> 32)) * 0xCFEE444D8B59A89BL;
     return (x ^ (x >>> 32)) * 0xF1DE83E19937733DL ^ SEED;
   }

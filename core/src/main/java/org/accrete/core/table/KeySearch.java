@@ -1,6 +1,5 @@
 package org.accrete.core.table;
 
-import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +35,6 @@ final class KeySearch {
   private final boolean hashesMayRepeat;
   private final MergeSearch merging;
 
-  /** A trial: the first key, if the keys are consecutive positions, and otherwise -1. */
-  private final long firstPosition;
-
   KeySearch(
       Run run, KeyDirectory directory, @Nullable CachedKeys cached, SymbolDictionary symbols) {
     this.cached = cached;
@@ -48,24 +44,11 @@ final class KeySearch {
     order = new RowOrder(run.schema().ofKey(), symbols);
     hashesMayRepeat = !run.schema().hashIdentifiesKey();
     merging = new MergeSearch(run, directory);
-    PackedSeries stored = run.packed(key[0]);
-    boolean arePositions =
-        Hashing.POSITION_BITS > 0
-            && !hashesMayRepeat
-            && stored.get(run.groups() - 1L) - stored.get(0) == run.groups() - 1L;
-    firstPosition = arePositions ? stored.get(0) : -1;
   }
 
   /** As {@link TableFile#find}. */
   void find(long[][] keys, long[] hashes, int count, int[] groups) {
-    if (firstPosition >= 0) {
-      long last = run.groups() - 1L;
-      for (int i = 0; i < count; i++) {
-        long ordinal = keys[0][i] - firstPosition;
-        groups[i] = (int) (ordinal | ((ordinal | (last - ordinal)) >> 63));
-      }
-      return;
-    } else if (!hashesMayRepeat && merging.find(hashes, count, groups)) {
+    if (!hashesMayRepeat && merging.find(hashes, count, groups)) {
       return;
     }
     Scratch scratch = SCRATCH.get();

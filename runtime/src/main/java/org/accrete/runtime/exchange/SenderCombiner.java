@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SenderCombiner implements AutoCloseable {
   private static final int WORDS_PER_ROW_AWAITED = 128;
-  private static final boolean HAS_SLOT_FOR_EACH = Boolean.getBoolean("accrete.slots");
   private static final int GROWTH_BITS = 2;
 
   /** Keys that differ only in so many low bits lie side by side, and so share cache lines. */
@@ -118,9 +117,6 @@ final class SenderCombiner implements AutoCloseable {
 
   /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
   int filter(long[][] columns, int count) {
-    if (HAS_SLOT_FOR_EACH && keyWidth == 1 && merge == Store.Merge.MIN) {
-      return filterPositions(columns[0], columns[1], count);
-    }
     if (passed > 1L << slotBits && slotBits < mostSlotBits && !bypassed) {
       empty(Math.min(slotBits + GROWTH_BITS, mostSlotBits));
     }
@@ -133,26 +129,6 @@ final class SenderCombiner implements AutoCloseable {
     }
     passed += kept;
     recordHitRate(count, count - kept);
-    return kept;
-  }
-
-  /** A trial, for values from 0 to 2^31: each position has an int, which is 0 until it is sent. */
-  private int filterPositions(long[] positions, long[] values, int count) {
-    slots.reserveInts(1 << Hashing.POSITION_BITS);
-    for (int i = 0; i < count; i++) {
-      places[i] = (int) positions[i];
-    }
-    slots.gatherInts(places, count, words);
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      chosen[kept] = i;
-      kept += (words[i] - (Integer.MAX_VALUE - (int) values[i])) >>> 31;
-    }
-    for (int i = 0; i < kept; i++) {
-      survivors[0][i] = positions[chosen[i]];
-      survivors[1][i] = values[chosen[i]];
-      slots.setInt(places[chosen[i]], Integer.MAX_VALUE - (int) values[chosen[i]]);
-    }
     return kept;
   }
 

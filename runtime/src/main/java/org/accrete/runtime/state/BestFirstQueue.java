@@ -1,7 +1,6 @@
 package org.accrete.runtime.state;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
@@ -18,9 +17,6 @@ import org.accrete.core.memory.Rows;
 final class BestFirstQueue implements AutoCloseable {
   /** A bucket this small is not worth ordering. */
   private static final int SMALL_BUCKET = 32;
-
-  /** A trial: a bucket of up to so many entries moves to a bitmap, and fires in stored order. */
-  private static final int DENSE_ENTRIES = Integer.getInteger("accrete.frontier", 0);
 
   private static final int MAX_BUCKETS = 64;
   private static final int RANK = 0;
@@ -100,9 +96,6 @@ final class BestFirstQueue implements AutoCloseable {
   private long[][] incoming = new long[2][0];
 
   private long[][] outgoing = new long[2][0];
-  private final BitSet frontier = new BitSet();
-  private int nextInFrontier = -1;
-  private long frontierRank;
   private int incomingCount;
   private final int vectorRows;
   private int best;
@@ -201,7 +194,7 @@ final class BestFirstQueue implements AutoCloseable {
   long leastRank() {
     settle();
     dropEmptyBuckets();
-    return nextInFrontier >= 0 ? frontierRank : buckets[best].least;
+    return buckets[best].least;
   }
 
   /**
@@ -209,12 +202,9 @@ final class BestFirstQueue implements AutoCloseable {
    * the horizon, and says how many. They are any of the best {@code among}, or so.
    */
   int take(int limit, int among, long horizon, long[] facts) {
-    if (nextInFrontier >= 0) {
-      return takeInOrder(limit, facts);
-    }
     settle();
     dropEmptyBuckets();
-    while (needsSplitting(buckets[best], Math.max(among, DENSE_ENTRIES))) {
+    while (needsSplitting(buckets[best], among)) {
       split(sampledPivot(buckets[best].ranks));
     }
     while (buckets[best].least <= horizon && buckets[best].greatest > horizon) {
@@ -222,13 +212,6 @@ final class BestFirstQueue implements AutoCloseable {
     }
     if (buckets[best].least > horizon) {
       return 0;
-    }
-    if (DENSE_ENTRIES > 0 && buckets[best].size() > vectorRows) {
-      frontierRank = buckets[best].least;
-      size -= buckets[best].size();
-      drain(buckets[best], this::markInFrontier);
-      nextInFrontier = frontier.nextSetBit(0);
-      return takeInOrder(limit, facts);
     }
     int count = Math.min(limit, buckets[best].size());
     int first = buckets[best].size() - count;
@@ -238,24 +221,6 @@ final class BestFirstQueue implements AutoCloseable {
       buckets[best].reset();
     }
     size -= count;
-    return count;
-  }
-
-  private void markInFrontier(int count) {
-    for (int i = 0; i < count; i++) {
-      frontier.set((int) incoming[FACT][i]);
-    }
-  }
-
-  private int takeInOrder(int limit, long[] facts) {
-    int count = 0;
-    for (; count < limit && nextInFrontier >= 0; count++) {
-      facts[count] = nextInFrontier;
-      nextInFrontier = frontier.nextSetBit(nextInFrontier + 1);
-    }
-    if (nextInFrontier < 0) {
-      frontier.clear();
-    }
     return count;
   }
 
@@ -340,8 +305,6 @@ final class BestFirstQueue implements AutoCloseable {
       buckets[i].ranks.close();
       buckets[i].facts.close();
     }
-    frontier.clear();
-    nextInFrontier = -1;
     best = 0;
     size = 0;
     incomingCount = 0;
