@@ -68,6 +68,15 @@ final class BlockDescriptor {
     return (layout >>> OFFSET_SHIFT) * Byte.SIZE;
   }
 
+  static long bitOf(long layout, int residual) {
+    return firstBit(layout) + (long) residual * width(layout);
+  }
+
+  /** How many values a block has, in a series of this size. */
+  static int lengthOf(int block, long size, int blockBits) {
+    return (int) Math.min(1 << blockBits, size - ((long) block << blockBits));
+  }
+
   /** Where the marks begin, in a block of so many values. */
   static long firstMarkBit(long layout, int values) {
     return firstBit(layout) - (long) Math.ceilDiv(values, VALUES_PER_MARK) * MARK_BITS;

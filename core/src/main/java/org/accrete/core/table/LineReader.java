@@ -22,7 +22,7 @@ import org.accrete.core.memory.RowList;
  * any thread.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
-final class LineReader implements Body {
+final class LineReader implements BitSource {
   private static final int BODY_BITS = BODY_BYTES * Byte.SIZE;
   private static final int LINES_PER_PAGE = 4096 / LINE_BYTES;
 

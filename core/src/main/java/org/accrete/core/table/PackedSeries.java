@@ -10,6 +10,7 @@ import static org.accrete.core.table.BlockDescriptor.RUN_LENGTH;
 import static org.accrete.core.table.BlockDescriptor.SLOPE;
 import static org.accrete.core.table.BlockDescriptor.VALUES_PER_MARK;
 import static org.accrete.core.table.BlockDescriptor.WORDS;
+import static org.accrete.core.table.BlockDescriptor.bitOf;
 
 import java.util.Arrays;
 import java.util.Objects;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@link Series} where it lies: in blocks of equal length, each with a {@link
- * BlockDescriptor}. It reads scattered values in passes without branches, so that cache misses
- * overlap. Safe for any thread.
+ * BlockDescriptor}. Safe for any thread.
  */
 final class PackedSeries implements Series {
   private static final int PIECE = RowList.BLOCK_ROWS;
@@ -31,41 +31,16 @@ final class PackedSeries implements Series {
   /** Starting to read consecutive values takes as long as gathering so many. */
   private static final int GATHERED_PER_READ = 12;
 
-  /** A probe reads only a descriptor's first words. */
-  private static final int PROBED_WORDS = SLOPE + 1;
-
-  /**
-   * The descriptors, and the flags that any of them has, and that all have. The {@code probed}
-   * words are also kept by themselves, so that more of them stay in the processor's cache.
-   */
+  /** The descriptors, and the reader of scattered values that is made from them. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Blocks(long[] words, long[] probed, long anyFlags, long commonFlags) {
-    static Blocks of(long[] words) {
-      long[] probed = new long[words.length / WORDS * PROBED_WORDS];
-      long anyFlags = 0;
-      long commonFlags = -1;
-      for (int block = 0; block * WORDS < words.length; block++) {
-        System.arraycopy(words, block * WORDS, probed, block * PROBED_WORDS, PROBED_WORDS);
-        anyFlags |= words[block * WORDS + LAYOUT];
-        commonFlags &= words[block * WORDS + LAYOUT];
-      }
-      return new Blocks(words, probed, anyFlags, commonFlags);
-    }
-
-    boolean hasRuns() {
-      return (anyFlags & RUN_LENGTH) != 0;
-    }
-  }
+  private record Blocks(long[] words, ScatteredReader scattered) {}
 
   final LineReader file;
 
-  private final Body body;
+  private final BitSource body;
   private final long descriptorOffset;
   private final long size;
   private final int blockBits;
-
-  /** The positions that an int can name. */
-  private final int reach;
 
   final ReadAheadWindow window;
 
@@ -77,21 +52,24 @@ final class PackedSeries implements Series {
   }
 
   private PackedSeries(
-      LineReader file, Body body, long descriptorOffset, long size, int blockBits, boolean isWide) {
-
+      LineReader file,
+      BitSource body,
+      long descriptorOffset,
+      long size,
+      int blockBits,
+      boolean isWide) {
     this.file = file;
     window = new ReadAheadWindow(this, file, blockBits, isWide);
     this.body = body;
     this.descriptorOffset = descriptorOffset;
     this.size = size;
-    reach = (int) Math.min(size, Integer.MAX_VALUE);
     this.blockBits = blockBits;
   }
 
   /** The same values, read from a copy of the blocks that has descriptors of its own. */
   PackedSeries over(SeriesCopy copy, long[] descriptors) {
     PackedSeries series = new PackedSeries(file, copy, descriptorOffset, size, blockBits, false);
-    series.blocks = Blocks.of(descriptors);
+    series.describe(descriptors);
     return series;
   }
 
@@ -140,9 +118,13 @@ final class PackedSeries implements Series {
   }
 
   private Blocks readBlocks() {
-    Blocks read = Blocks.of(file.words(descriptorOffset, descriptorWords(size, blockBits)));
-    blocks = read;
-    return read;
+    return describe(file.words(descriptorOffset, descriptorWords(size, blockBits)));
+  }
+
+  private Blocks describe(long[] words) {
+    Blocks described = new Blocks(words, new ScatteredReader(body, words, size, blockBits));
+    blocks = described;
+    return described;
   }
 
   /** Bounds that hold for these values: those of the blocks that they are in. */
@@ -253,25 +235,12 @@ final class PackedSeries implements Series {
   }
 
   private void gatherEach(int[] positions, int first, int end, ReadBuffer buffer, long[] out) {
-    Blocks all = blocks();
     for (int from = first; from < end; from += ReadBuffer.MOST_STRETCHES) {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, end - from);
       if (readSpan(positions, from, some, 1, buffer)) {
         pickFromSpan(positions, from, some, 0, buffer, out);
-        continue;
-      }
-      locate(all.probed, positions, from, some, buffer, out);
-      if (all.hasRuns()) {
-        locateMarks(all.probed, positions, from, some, buffer);
-        body.fetchEach(some, buffer);
-        locateInRuns(all.probed, positions, from, some, buffer);
-      }
-      body.fetchEach(some, buffer);
-      addResiduals(from, some, buffer, out);
-      if ((all.commonFlags & HASHED) != 0) {
-        Hashing.invertEach(out, from, from + some);
-      } else if ((all.anyFlags & HASHED) != 0) {
-        invertHashed(all.probed, positions, from, from + some, out);
+      } else {
+        blocks().scattered.gather(positions, from, some, buffer, out);
       }
     }
   }
@@ -280,8 +249,8 @@ final class PackedSeries implements Series {
   private boolean readStretches(int[] positions, int from, int to, ReadBuffer buffer, long[] out) {
     int[] breaks = buffer.breaks;
     int stretches = listBreaks(positions, from, to, (to - from) / GATHERED_PER_READ, breaks);
-    if (stretches > 1 && !blocks().hasRuns()) {
-      buffer.touched = touchStretches(positions, breaks, stretches);
+    if (stretches > 1 && !window.isInUse()) {
+      buffer.touched = blocks().scattered.touchStretches(positions, breaks, stretches);
     }
     for (int i = 0; i < stretches; i++) {
       unpack(positions[breaks[i]], breaks[i + 1] - breaks[i], out, breaks[i]);
@@ -300,20 +269,6 @@ final class PackedSeries implements Series {
     }
     breaks[count] = to;
     return count <= most ? count : 0;
-  }
-
-  /** Overlaps their cache misses, as far as each lies in one block. */
-  private long touchStretches(int[] positions, int[] breaks, int stretches) {
-    long[] probed = blocks().probed;
-    long sum = 0;
-    for (int i = 0; i < stretches; i++) {
-      int position = positions[breaks[i]];
-      long layout = probed[descriptorOf(position) + LAYOUT];
-      int first = indexInBlock(position);
-      int end = Math.min(lengthOf(position >>> blockBits), first + breaks[i + 1] - breaks[i]);
-      sum += body.touch(bitOf(layout, first), bitOf(layout, end));
-    }
-    return sum;
   }
 
   /**
@@ -346,18 +301,15 @@ final class PackedSeries implements Series {
 
   @Override
   public void gatherPairs(int[] positions, int count, long[] firsts, long[] seconds) {
-    long[] probed = blocks().probed;
     ReadBuffer buffer = ReadBuffer.ofThread();
     for (int from = 0; from < count; from += ReadBuffer.MOST_STRETCHES) {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
       if (readSpan(positions, from, some, 2, buffer)) {
         pickFromSpan(positions, from, some, 0, buffer, firsts);
         pickFromSpan(positions, from, some, 1, buffer, seconds);
-        continue;
+      } else {
+        blocks().scattered.gatherPairs(positions, from, some, buffer, firsts, seconds);
       }
-      locatePairs(probed, positions, from, some, buffer, firsts, seconds);
-      body.fetchEach(some, buffer);
-      addResidualPairs(from, some, buffer, firsts, seconds);
     }
     readAcrossBlocks(positions, count, seconds);
   }
@@ -371,107 +323,11 @@ final class PackedSeries implements Series {
     }
   }
 
-  /** Lists the residuals' stretches, and gives the values that they must be added to. */
-  private void locate(
-      long[] probed, int[] positions, int from, int count, ReadBuffer buffer, long[] out) {
-    long[] firstBits = buffer.firstBits;
-    int[] lengths = buffer.lengths;
-    for (int i = 0; i < count; i++) {
-      int at = descriptorOf(positions[from + i]);
-      int index = indexInBlock(positions[from + i]);
-      long line = index * probed[at + SLOPE];
-      long layout = probed[at + LAYOUT];
-      out[from + i] = probed[at + BASE] + (line >> BlockDescriptor.fractionBits(layout));
-      firstBits[i] = bitOf(layout, index);
-      lengths[i] = BlockDescriptor.width(layout);
-    }
-  }
-
-  private void locatePairs(
-      long[] probed,
-      int[] positions,
-      int from,
-      int count,
-      ReadBuffer buffer,
-      long[] firsts,
-      long[] seconds) {
-    long[] firstBits = buffer.firstBits;
-    int[] lengths = buffer.lengths;
-    for (int i = 0; i < count; i++) {
-      int at = descriptorOf(positions[from + i]);
-      int index = indexInBlock(positions[from + i]);
-      long slope = probed[at + SLOPE];
-      long layout = probed[at + LAYOUT];
-      int shift = BlockDescriptor.fractionBits(layout);
-      firsts[from + i] = probed[at + BASE] + ((index * slope) >> shift);
-      seconds[from + i] = probed[at + BASE] + ((index * slope + slope) >> shift);
-      firstBits[i] = bitOf(layout, index);
-      lengths[i] = 2 * BlockDescriptor.width(layout);
-    }
-  }
-
-  private void locateMarks(long[] probed, int[] positions, int from, int count, ReadBuffer buffer) {
-    for (int i = 0; i < count; i++) {
-      int position = positions[from + i];
-      long layout = probed[descriptorOf(position) + LAYOUT];
-      long firstMark = BlockDescriptor.firstMarkBit(layout, lengthOf(position >>> blockBits));
-      long mark = indexInBlock(position) / VALUES_PER_MARK;
-      buffer.firstBits[i] = (layout & RUN_LENGTH) == 0 ? 0 : firstMark + mark * MARK_BITS;
-      buffer.lengths[i] = MARK_BITS;
-    }
-  }
-
-  private void locateInRuns(long[] probed, int[] positions, int from, int count, ReadBuffer marks) {
-    for (int i = 0; i < count; i++) {
-      long layout = probed[descriptorOf(positions[from + i]) + LAYOUT];
-      int index = indexInBlock(positions[from + i]);
-      int run = BlockDescriptor.run(ReadBuffer.bitsAt(marks.places[i]), index);
-      marks.firstBits[i] = bitOf(layout, (layout & RUN_LENGTH) == 0 ? index : run);
-      marks.lengths[i] = BlockDescriptor.width(layout);
-    }
-  }
-
-  private static void addResiduals(int from, int count, ReadBuffer buffer, long[] out) {
-    long[] places = buffer.places;
-    int[] widths = buffer.lengths;
-    for (int i = 0; i < count; i++) {
-      out[from + i] += ReadBuffer.bitsAt(places[i]) & BlockDescriptor.mask(widths[i]);
-    }
-  }
-
-  private static void addResidualPairs(
-      int from, int count, ReadBuffer buffer, long[] firsts, long[] seconds) {
-    long[] places = buffer.places;
-    int[] lengths = buffer.lengths;
-    for (int i = 0; i < count; i++) {
-      int width = lengths[i] >>> 1;
-      long mask = BlockDescriptor.mask(width);
-      firsts[from + i] += ReadBuffer.bitsAt(places[i]) & mask;
-      seconds[from + i] += ReadBuffer.bitsAt(places[i] + width) & mask;
-    }
-  }
-
-  private void invertHashed(long[] probed, int[] positions, int from, int to, long[] values) {
-    for (int i = from; i < to; i++) {
-      if ((probed[descriptorOf(positions[i]) + LAYOUT] & HASHED) != 0) {
-        values[i] = Hashing.invert(values[i]);
-      }
-    }
-  }
-
-  static long bitOf(long layout, int residual) {
-    return BlockDescriptor.firstBit(layout) + (long) residual * BlockDescriptor.width(layout);
-  }
-
-  private int descriptorOf(int position) {
-    return (Objects.checkIndex(position, reach) >>> blockBits) * PROBED_WORDS;
-  }
-
   private int indexInBlock(int position) {
     return position & ((1 << blockBits) - 1);
   }
 
   int lengthOf(int block) {
-    return (int) Math.min(1 << blockBits, size - ((long) block << blockBits));
+    return BlockDescriptor.lengthOf(block, size, blockBits);
   }
 }

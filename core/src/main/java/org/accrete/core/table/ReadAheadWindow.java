@@ -67,7 +67,7 @@ final class ReadAheadWindow {
     }
   }
 
-  private boolean isInUse() {
+  boolean isInUse() {
     return isWide || (isOneOfMany && file.mayBeOnDisk());
   }
 
@@ -108,8 +108,8 @@ final class ReadAheadWindow {
       long layout = layoutOf(block);
       if ((layout & BlockDescriptor.RUN_LENGTH) == 0) {
         file.readAhead(
-            PackedSeries.bitOf(layout, (int) (at - first)),
-            PackedSeries.bitOf(layout, (int) (next - first)));
+            BlockDescriptor.bitOf(layout, (int) (at - first)),
+            BlockDescriptor.bitOf(layout, (int) (next - first)));
       } else {
         requestRuns(block, first + series.lengthOf(block) == series.size());
       }
@@ -119,7 +119,7 @@ final class ReadAheadWindow {
   /** A block in runs is shorter than its width says, and the next block's start may show that. */
   private void requestRuns(int block, boolean isLast) {
     long firstBit = BlockDescriptor.firstMarkBit(layoutOf(block), series.lengthOf(block));
-    long endBit = PackedSeries.bitOf(layoutOf(block), series.lengthOf(block));
+    long endBit = BlockDescriptor.bitOf(layoutOf(block), series.lengthOf(block));
     long nextBit = isLast ? endBit : BlockDescriptor.firstBit(layoutOf(block + 1));
     file.readAhead(firstBit, nextBit > firstBit ? Math.min(endBit, nextBit) : endBit);
   }

@@ -33,7 +33,8 @@ final class ReadBuffer {
   final byte[] bytes = new byte[(MOST_LINES + 1) * Lines.LINE_BYTES];
 
   /**
-   * The copy of many short ones. It is off the heap, so that one loop can read any {@link Body}.
+   * The copy of many short ones. It is off the heap, so that one loop can read any {@link
+   * BitSource}.
    */
   final ByteBuffer copy =
       ByteBuffer.allocateDirect((MOST_LINES + 2) * Lines.LINE_BYTES).alignedSlice(Lines.LINE_BYTES);

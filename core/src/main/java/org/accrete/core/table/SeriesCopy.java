@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A series' blocks, verified once and copied into memory as they are packed. A value is then read
  * with one load, where the file takes a copy and a checksum of its whole line.
  */
-final class SeriesCopy implements Body, ProbeCache.Copy {
+final class SeriesCopy implements BitSource, ProbeCache.Copy {
   /** A whole word is read at the last value, and at the place after it. */
   private static final int SPARE_BYTES = 2 * Long.BYTES;
 

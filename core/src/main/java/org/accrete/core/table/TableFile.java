@@ -41,8 +41,8 @@ public sealed interface TableFile permits Run, LegacyFile {
   TableFile reopen();
 
   /**
-   * Lets this reader borrow memory, into which it unpacks the columns that it probes often. It
-   * gives back what it has, so the last call must be with {@link Pager#NONE}.
+   * Lets this reader borrow memory, into which it copies the columns that it probes often. It gives
+   * back what it has, so the last call must be with {@link Pager#NONE}.
    */
   default void cacheIn(Pager pager) {}
 

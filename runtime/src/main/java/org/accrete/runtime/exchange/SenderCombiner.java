@@ -34,7 +34,7 @@ final class SenderCombiner implements AutoCloseable {
   /** While bypassed it still filters a few vectors, since rows may begin to pour into a hub. */
   private static final int VECTORS_PER_SAMPLE = 16;
 
-  /** Rows that are only collected and never repeat, as in a load, are tried so much more seldom. */
+  /** Rows that never repeat, as in a forest, are tried so much more seldom. */
   private static final int LONGER_BYPASS = 8;
 
   private final SymbolDictionary symbols;
@@ -218,7 +218,7 @@ final class SenderCombiner implements AutoCloseable {
     dropped += hits;
     if (tried >= TRIAL_ROWS) {
       bypassed = dropped < tried / worthwhileOneIn;
-      bypassFactor = merge == Store.Merge.COLLECT && dropped == 0 ? LONGER_BYPASS : 1;
+      bypassFactor = dropped == 0 ? LONGER_BYPASS : 1;
       rowsToBypass = bypassed ? 8L * bypassFactor * TRIAL_ROWS : 0;
       tried = 0;
       dropped = 0;

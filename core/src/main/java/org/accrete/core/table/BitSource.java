@@ -3,7 +3,7 @@ package org.accrete.core.table;
 import org.accrete.core.memory.RowList;
 
 /** The bits that a {@link PackedSeries} is read from. They are verified before they are used. */
-sealed interface Body permits LineReader, SeriesCopy {
+sealed interface BitSource permits LineReader, SeriesCopy {
   /** Unpacks at most {@link RowList#BLOCK_ROWS} consecutive values to {@code out[at..]}. */
   void unpack(long firstBit, int width, int count, long[] out, int at);
 
