@@ -24,6 +24,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [after the flood](decisions/answers-by-label.md) | Group an answer of components by label, and borrow the tables that every node reads |
 | [a flood's width](decisions/flood-width.md) | Narrowing as keys run out, a slow start, filtering contacts by a sample, and random directions |
 | [fewer misses](decisions/fewer-misses.md) | A table of keys in one cache line, slots by the vector, and what short memory still costs a flood |
+| [the cost of a fact](decisions/cost-of-a-fact.md) | Leaner probes gain a sixth, positions pay only on repeats, and bitmap frontiers lose |
 | [the deep graph](decisions/deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](decisions/index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
 | [runs](decisions/runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
