@@ -87,6 +87,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](decisions/placement.md) | How many partitions, and where their backups go |
 | [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [middling stages](decisions/middling-stages.md) | Pulling by machine, packing and adding partial counts, two stages fewer for lineage, and a fair query for DuckDB |
 | [stages as tasks](decisions/stages-as-tasks.md) | Why a large stage without recursion runs as a load does, and when it does not |
 | [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
 | [departures](decisions/departures.md) | Holding rows at the node, for half of its share, and going round a slow relay |

@@ -50,10 +50,11 @@ Of the tasks' own time, 67% went on counting, half of that in its hash table. So
 - That `bin/simulate full-size` could compare the two designs. It gave 85 s against 544 for lineage on 24 nodes, but it charges a task's rules almost nothing, so the figure means nothing. It still runs every stage on the exchange.
 
 ## What remains
+[A later entry](middling-stages.md) packs the runs, adds up counts before it sorts them, and deals small tasks together.
+
 - The exchange keeps its checkpoints of passes and `CompleteSlice`. Small stages, rebuilds and stages whose tasks are too long still need them.
 - A stage that seals beside an index, streams its rows, or merges by a symbol or by a column of its key stays on the exchange.
 - A stage is chosen by the rows that it scans. One that scans few and joins many stays on the exchange.
-- An idle node hears that an exchange's pass has opened only at its next report, up to 0.8 s later on 200 nodes.
 - A stage that gives up its tasks loses what they had done. That is about 8 s if all are long, and can be over 40 s if only one is, or if a late pass is.
 - A lost task is counted in a recovery's lost seconds only if it had ended.
 - A snapshot shows nothing of such a stage until it ends.

@@ -66,6 +66,8 @@ DuckDB's lineage was written three ways, and the step that finds progenitors tim
 | match every halo with two outer joins | 2.1 to 2.4 |
 | match only ancestors, inside the recursion, as the rules do | 6.0 to 7.2 |
 
+[The window later proved far slower](middling-stages.md#beside-duckdb) on deep and on realistic universes, and the joins replaced it.
+
 So DuckDB does four times the matching that the rules ask for, and is faster for it. Spark gets the
 same query and then a loop of about 900 small jobs. On the 900-snapshot graph DuckDB's label
 propagation did not finish 2 million edges in 20 s; it has no cure for depth.

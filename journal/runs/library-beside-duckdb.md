@@ -9,6 +9,7 @@ The build is `0a4c7779` with [these changes to plans](../decisions/library-stage
 ## Twenty million rows
 
 `bin/benchmark --library --rows 20M --nodes 4 --threads 2 --memory 4G --loss none`, in one sitting. Each time is the best of three first runs, and every answer equalled DuckDB's.
+[The SQL for `lineage` has since become 16% faster](../decisions/middling-stages.md#beside-duckdb), which would make its ratio 0.52 and the mean 0.80.
 The SQL does not check its input, and does not make its answer durable.
 
 | the library | Accrete, s | DuckDB, s | our speed over DuckDB's |

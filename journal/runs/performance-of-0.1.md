@@ -74,6 +74,8 @@ and to lineage's counts. The journal has what was tried, [before](../decisions/f
 
 ## Beside DuckDB
 
+[The SQL for lineage was slow](../decisions/middling-stages.md#beside-duckdb), so DuckDB's times for it here are too long, by 1.2 to 3 times or more.
+
 **On one machine, DuckDB runs the library's programs 1.7 times as fast,** as a geometric mean. The aim was the reverse. Accrete wins on the four graph programs,
 and loses on nearly all that read a halo catalogue. These are [first runs](../../benchmarks/README.md#the-library-beside-duckdb) over 20 million rows with 16 threads,
 the best of three. Both systems hold the data, neither has an index, and their answers are equal.

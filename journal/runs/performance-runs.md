@@ -8,6 +8,7 @@ lost mid-query.
 
 With indexes kept, Accrete is 7 to 20 times as fast as DuckDB on those three, and beats one hand-written thread
 on power-law graphs. It loses to that thread on lineage, by far on deep graphs, and on most first runs.
+[The SQL for lineage was slow](../decisions/middling-stages.md#beside-duckdb), so DuckDB's times for it here are too long, by 1.2 to 3 times or more.
 [The targets](#the-targets) says which are met; about half are not.
 
 Nodes are processes, with sockets, replication and checkpoints on, held to 16 cores of a 32-core virtual machine.
