@@ -1,5 +1,6 @@
 package org.accrete.control.membership;
 
+import org.accrete.core.env.Tune;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -102,7 +103,7 @@ final class BacklogMoves {
     boolean hasBacklog = look();
     if (!candidates.isEmpty()) {
       moveIfReady();
-    } else if (hasBacklog && areStagesRunning()) {
+    } else if (hasBacklog && Tune.get("moves", 1) > 0 && areStagesRunning()) {
       announceIfWorthwhile();
     }
   }

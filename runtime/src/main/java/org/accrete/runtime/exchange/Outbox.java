@@ -1,5 +1,6 @@
 package org.accrete.runtime.exchange;
 
+import org.accrete.core.env.Tune;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -34,6 +35,9 @@ public final class Outbox implements RowSender, AutoCloseable {
   /** The least buffer and the working arrays of a sender, its partitioner and its combiners. */
   private static final int VECTORS_PER_SENDER = 5;
 
+  /** To relay so many rows costs about as much as a packet of their own. */
+  private static final int VECTORS_PER_PACKET = 2;
+
   /**
    * The channels of the stage, and then a copy of each that leads to the {@link RelayPartitions}.
    */
@@ -42,6 +46,12 @@ public final class Outbox implements RowSender, AutoCloseable {
   private final RelayPartitions relays;
   private final int relayLevel;
   private final int[] firstHopChannel;
+  private final int[] neighbours;
+  private final int members;
+
+  /** The stores whose rows go by relays only while they are few. */
+  private int[] gatherable = {};
+
   private final int partitions;
   private final RuntimeLimits limits;
   private final Memory memory;
@@ -91,6 +101,8 @@ public final class Outbox implements RowSender, AutoCloseable {
             / Math.max(FULL_SHARES, routes.workers());
     mostBufferedRows = shareBytes / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
+    neighbours = routes.neighbours();
+    members = routes.members();
     firstHopChannel = new int[channels.size()];
     Arrays.setAll(
         firstHopChannel,
@@ -99,12 +111,34 @@ public final class Outbox implements RowSender, AutoCloseable {
         new CreditWindows(
             limits.creditBytes(), routes.members(), relayLevel + 1, routes.workers(), sharedCredit);
     if (Arrays.stream(firstHopChannel).anyMatch(number -> number >= firstHopChannel.length)) {
-      credits.widen(routes.neighbours());
+      credits.widen(neighbours);
     }
     frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits, shareBytes);
     senders = new ChannelSender[this.channels.size()];
     behind = new boolean[partitions];
     rewind.behind().forEach(partition -> behind[partition] = true);
+  }
+
+  /** Names the stores of a recursion, before anything is sent. */
+  public void setRecursive(IntStream stores) {
+    gatherable =
+        stores
+            .filter(store -> relays.carry(channels.get(store)) && !channels.get(store).improves())
+            .toArray();
+    if (gatherable.length > 0) {
+      credits.widen(neighbours);
+    }
+  }
+
+  /**
+   * Says how many rows the node gathers for a departure. If that leaves few for each member, a
+   * recursion's rows go by the {@link RelayPartitions}.
+   */
+  public void expectDeparturesOf(long rows) {
+    boolean areFew = rows < (long) members * VECTORS_PER_PACKET * limits.vectorRows() && Tune.get("gather", 1) > 0;
+    for (int store : gatherable) {
+      firstHopChannel[store] = areFew ? store + firstHopChannel.length : store;
+    }
   }
 
   /** The generation in which this worker now fires. */

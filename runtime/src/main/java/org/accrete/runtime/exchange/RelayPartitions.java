@@ -15,7 +15,7 @@ import org.accrete.core.plan.Store;
  * Where one worker's rows are merged on their way, in a cluster so large that they take two hops.
  *
  * <p>A worker that sends to every partition seldom meets the same key twice. A relay gets what a
- * whole row of the grid has for one column, so its {@link SenderCombiner} does. Its rows are in
+ * whole row of the grid has for one column, so its {@link SenderCombiner} does. And it sends on one large frame where it got many. Its rows are in
  * transit like any others: they keep their generation, and are counted at each hop.
  */
 final class RelayPartitions {
@@ -75,11 +75,15 @@ final class RelayPartitions {
     return byPartition;
   }
 
-  /** Whether the channel's rows are worth unpacking half way. Others are passed on as bytes. */
-  boolean merge(Channel channel) {
+  /** Whether the channel's rows can be unpacked half way. Others are passed on as bytes. */
+  boolean carry(Channel channel) {
     return channel.level() == 0
         && channel.route() instanceof Route.Hashed
-        && (channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
         && !Arrays.equals(byPartition, IntStream.range(0, byPartition.length).toArray());
+  }
+
+  /** Whether that is worth while however many they are. */
+  boolean merge(Channel channel) {
+    return channel.improves() && carry(channel);
   }
 }

@@ -137,6 +137,15 @@ public final class FragmentedPlan {
     return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
   }
 
+  /** The stores whose facts fire again and again, as rows arrive. */
+  public IntStream recursiveStores() {
+    return plan.pipelines().stream()
+        .map(Pipeline::source)
+        .filter(this::recurs)
+        .mapToInt(source -> ((Source.Fired) source).store())
+        .distinct();
+  }
+
   /** Facts that never change, in a shallow recursion, are read once and in order like any input. */
   private boolean recurs(Source source) {
     return source instanceof Source.Fired fired

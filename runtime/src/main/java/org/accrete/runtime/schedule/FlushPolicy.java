@@ -1,5 +1,6 @@
 package org.accrete.runtime.schedule;
 
+import org.accrete.core.env.Tune;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.runtime.exchange.Departures;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -68,8 +69,13 @@ public final class FlushPolicy {
    */
   public boolean isDueAtWave(
       long circulatingRows, boolean boundsRanks, long bufferedRows, long nowNanos) {
-    wantedRows = (long) (SHARE_HELD * share * (double) circulatingRows);
+    wantedRows = (long) (Tune.get("held", SHARE_HELD) * share * (double) circulatingRows);
     return decide(true, boundsRanks ? 0 : wantedRows, bufferedRows, nowNanos);
+  }
+
+  /** How many rows the node gathers for a departure, by the last wave. */
+  public long wantedRows() {
+    return wantedRows;
   }
 
   /** Whether to flush now, after a step that had this budget. */

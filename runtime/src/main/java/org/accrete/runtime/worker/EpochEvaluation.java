@@ -161,6 +161,7 @@ final class EpochEvaluation implements AutoCloseable {
             assignment.symbols,
             sharedCredit,
             this::chargeHeap);
+    outbox.setRecursive(assignment.fragmentedPlan.recursiveStores());
     if (!assignment.order.lostParts().isEmpty()) {
       outbox.restrictToRebuilt(assignment.order.lostParts().stream().mapToInt(Part::partition));
     }
@@ -444,6 +445,7 @@ final class EpochEvaluation implements AutoCloseable {
         wave.circulatingRows(), boundsRanks, outbox.rowsSinceFlush(), nowNanos)) {
       outbox.flush();
     }
+    outbox.expectDeparturesOf(flushPolicy.wantedRows());
     // No consequence may hide in a buffer while the wave counts batches.
     outbox.pack();
     updateReplayProgress();

@@ -1,5 +1,7 @@
 package org.accrete.server.transport;
 
+import io.netty.channel.epoll.EpollChannelOption;
+import org.accrete.core.env.Tune;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -70,6 +72,14 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
         takeFilled(context);
       }
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (stream != null && Tune.get("ack", 0) > 0) {
+      context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    }
+    context.fireChannelReadComplete();
   }
 
   private void takeFilled(ChannelHandlerContext context) {
