@@ -1,5 +1,6 @@
 package org.accrete.server;
 
+import org.accrete.core.env.Tune;
 import org.accrete.control.Node;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -55,6 +56,14 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
   @Override
   public long longestRestNanos() {
     return node.router().maxBatchDelayNanos();
+  }
+
+  /** It grows from nothing as the workers run out of idle time. */
+  @Override
+  public long wantedRestNanos() {
+    double from = Tune.get("from", 0.6);
+    double pressure = Math.max(0, threads.workersBusyShare() - from) / (1 - from);
+    return (long) (pressure * Tune.get("pace", 2) * (double) longestRestNanos());
   }
 
   @Override

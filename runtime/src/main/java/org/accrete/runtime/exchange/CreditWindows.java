@@ -1,6 +1,5 @@
 package org.accrete.runtime.exchange;
 
-import org.accrete.core.env.Tune;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -38,15 +37,13 @@ final class CreditWindows {
   private final int creditBytes;
   private final int[] windows;
   private final int returnBytes;
-  private final int workers;
-  private boolean holdsBackMuch;
   private final long[][] spent;
   private final int[] exhausted;
   private final Map<CreditKey, int[]> owed = new LinkedHashMap<>();
 
   CreditWindows(int creditBytes, int members, int levels, int workers, SharedCredit shared) {
     this.shared = shared;
-    this.creditBytes = creditBytes; this.workers = workers;
+    this.creditBytes = creditBytes;
     int credits = members > RoutingPolicy.DEFAULT.directNodes() ? RELAYED_CREDITS : 1;
     int windowBytes = creditBytes / (Math.max(members, 4) / credits);
     // What a node's workers hold back together is under half a window, so a sender never starves.
@@ -83,20 +80,16 @@ final class CreditWindows {
     return false;
   }
 
-  /**
-   * Hands over the credit that is being held back, if its owners may be waiting for it. A member
-   * whose window is wide here may not have widened its own.
-   */
+  /** Hands over the credit that is being held back, if its owners may be waiting for it. */
   void settle(ObjIntConsumer<CreditKey> repay) {
-    if (!holdsBackMuch && !shared.isContended()) {return;}
- holdsBackMuch = false;
-int mostHeld = shared.isContended() ? 0 : returnBytes;
-    owed.forEach((key, debt) -> {
-      if (debt[0] > mostHeld) {
-        repay.accept(key, debt[0]);
-        debt[0] = 0;
-      }
-    });
+    if (shared.isContended()) {
+      owed.forEach((key, debt) -> {
+        if (debt[0] > 0) {
+          repay.accept(key, debt[0]);
+        }
+      });
+      owed.clear();
+    }
   }
 
   /** Hands over the credit that is owed to those members, to whom frames are going anyway. */
@@ -153,8 +146,8 @@ int mostHeld = shared.isContended() ? 0 : returnBytes;
     int[] debt =
         owed.computeIfAbsent(new CreditKey(batch.member(), batch.worker(), level), _ -> new int[1]);
     debt[0] += batch.bytes();
-    int due = debt[0] > (Tune.get("credit", 1) > 0 ? windows[batch.member()] / (2 * workers) : returnBytes) ? debt[0] : 0;
-    debt[0] -= due; holdsBackMuch |= debt[0] > returnBytes;
+    int due = debt[0] > returnBytes ? debt[0] : 0;
+    debt[0] -= due;
     return due;
   }
 }

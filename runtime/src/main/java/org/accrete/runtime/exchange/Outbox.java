@@ -1,6 +1,5 @@
 package org.accrete.runtime.exchange;
 
-import org.accrete.core.env.Tune;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -135,7 +134,7 @@ public final class Outbox implements RowSender, AutoCloseable {
    * recursion's rows go by the {@link RelayPartitions}.
    */
   public void expectDeparturesOf(long rows) {
-    boolean areFew = rows < (long) members * VECTORS_PER_PACKET * limits.vectorRows() && Tune.get("gather", 1) > 0;
+    boolean areFew = rows < (long) members * VECTORS_PER_PACKET * limits.vectorRows() ;
     for (int store : gatherable) {
       firstHopChannel[store] = areFew ? store + firstHopChannel.length : store;
     }

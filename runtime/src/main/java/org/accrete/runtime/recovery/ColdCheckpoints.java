@@ -1,6 +1,5 @@
 package org.accrete.runtime.recovery;
 
-import org.accrete.core.env.Tune;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.env.NodeId;
@@ -35,7 +34,7 @@ final class ColdCheckpoints {
   }
 
   void beginIfDue(long nowNanos) {
-    begun |= Tune.get("cold", 1) > 0 && nowNanos - peaceSinceNanos > PEACE_NANOS;
+    begun |= nowNanos - peaceSinceNanos > PEACE_NANOS;
   }
 
   void giveUp(long nowNanos) {

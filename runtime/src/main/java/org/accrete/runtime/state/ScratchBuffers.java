@@ -1,6 +1,5 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.env.Tune;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -95,6 +94,6 @@ public final class ScratchBuffers {
 
   /** Appends {@link #values} as one packed column. */
   void packValues(ByteSink out, Type type, int count) {
-    if (Tune.get("tight", 1) > 0) RunLengthCodec.writeTightly(out, type, values, count, symbols, false); else RunLengthCodec.write(out, type, values, count, symbols);
+    RunLengthCodec.writeTightly(out, type, values, count, symbols, false);
   }
 }

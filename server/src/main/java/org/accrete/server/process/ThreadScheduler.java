@@ -88,6 +88,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return workerLoad.isBusy(nanos());
   }
 
+  /** For what share of the last fifth of a second or so the workers have had work. */
+  public double workersBusyShare() {
+    return workerLoad.share(nanos());
+  }
+
   /** Repeats a brief task, on a thread that no agent can hold up. */
   void every(Duration interval, Runnable task) {
     var _ = timer.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);

@@ -19,6 +19,13 @@ final class FactStreams {
   /** A receipt comes long before its sender would take the link for idle. */
   private static final int RECEIPTS_PER_IDLE = 8;
 
+  /** A busy peer repeats its request far sooner. */
+  private static final long REQUEST_LIFE_NANOS = 500_000_000L;
+
+  private record Request(long restNanos, long heardAtNanos) {}
+
+  private final Map<NodeId, Request> requests = new ConcurrentHashMap<>();
+
   private final Map<NodeId, IncomingStream> incoming = new ConcurrentHashMap<>();
   private final Map<NodeId, RetainedFrames> outgoing = new ConcurrentHashMap<>();
   private final RetainedFrames.Budget budget;
@@ -51,5 +58,17 @@ final class FactStreams {
 
   long retainedBytes() {
     return budget.bytes();
+  }
+
+  /** Takes a receipt that rode on the peer's own facts. */
+  void confirm(NodeId peer, Receipt receipt) {
+    requests.put(peer, new Request(receipt.restNanos(), System.nanoTime()));
+    to(peer).confirm(receipt.askingFor(0));
+  }
+
+  /** The rest between writes that the peer has lately asked for. */
+  long restAskedBy(NodeId peer, long nowNanos) {
+    Request last = requests.get(peer);
+    return last != null && nowNanos - last.heardAtNanos() < REQUEST_LIFE_NANOS ? last.restNanos() : 0;
   }
 }

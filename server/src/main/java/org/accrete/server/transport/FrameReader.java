@@ -1,7 +1,6 @@
 package org.accrete.server.transport;
 
-import io.netty.channel.epoll.EpollChannelOption;
-import org.accrete.core.env.Tune;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -76,8 +75,8 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (stream != null && Tune.get("ack", 0) > 0) {
-      context.channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    if (stream != null && watcher.longestRestNanos() > 0) {
+      Sockets.delayAcknowledgements(context.channel());
     }
     context.fireChannelReadComplete();
   }
@@ -109,7 +108,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     if (stream == null) {
       stream = streams.resume(peer, receipt, context.channel());
     } else {
-      streams.to(peer).confirm(receipt);
+      streams.confirm(peer, receipt);
     }
   }
 

@@ -24,4 +24,7 @@ public interface LinkListener {
 
   /** The longest that facts may be held back to share a packet; 0 in a cluster without relays. */
   long longestRestNanos();
+
+  /** How long this node would like each peer to wait between small packets of facts. */
+  long wantedRestNanos();
 }

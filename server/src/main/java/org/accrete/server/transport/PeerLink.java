@@ -179,7 +179,7 @@ final class PeerLink {
           retained == null
               ? queue.take(open.alloc(), Optional::empty, _ -> {})
               : queue.take(
-                  open.alloc(), () -> shared.streams().takeReceiptFor(peer), retained::add);
+                  open.alloc(), this::receiptForPeer, retained::add);
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       if (lane == TrafficClass.FACTS) {
@@ -193,18 +193,27 @@ final class PeerLink {
     }
   }
 
+  private Optional<Receipt> receiptForPeer() {
+    return shared
+        .streams()
+        .takeReceiptFor(peer)
+        .map(receipt -> receipt.askingFor(shared.watcher().wantedRestNanos()));
+  }
+
   /**
    * Workers gather their own rows, so links only keep to the budget, and while the workers have
    * time to spare only in a cluster with relays. But a relay gets its frames one sender at a time,
-   * so a busy node's link rests after frames that are relayed as bytes.
+   * so a busy node's link rests after frames that are relayed as bytes. And a peer that is short of
+   * time gets the rest that it asks for.
    */
   private void restAfter(int bytes) {
     long longestNanos = shared.watcher().longestRestNanos();
+    long askedNanos = shared.streams().restAskedBy(peer, wroteAtNanos);
     if (shared.watcher().limitsPackets()) {
       coalescer.wrote(
-          bytes, shared.budget().spend(wroteAtNanos), relays.getAndSet(false) ? longestNanos : 0);
+          bytes, Math.max(askedNanos, shared.budget().spend(wroteAtNanos)), relays.getAndSet(false) ? longestNanos : 0);
     } else {
-      coalescer.wrote(bytes, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0, 0);
+      coalescer.wrote(bytes, Math.max(askedNanos, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0), 0);
     }
   }
 

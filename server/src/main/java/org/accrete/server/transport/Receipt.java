@@ -12,18 +12,27 @@ import org.accrete.core.wire.MalformedMessage;
  * resume. The listener answers with the receipt from which the frames must go on.
  *
  * @param stream a random number that the listener gave it
+ * @param restNanos how long the listener would like its link to rest after each small write
  */
-record Receipt(long stream, long frames) {
+record Receipt(long stream, long frames, long restNanos) {
   /** Of a dialler that has no stream to resume. */
   static final Receipt NONE = new Receipt(0, 0);
 
-  private static final int BODY_BYTES = 2 * Long.BYTES;
+  private static final int BODY_BYTES = 3 * Long.BYTES;
 
   /** With its header. */
   static final int BYTES = FrameHeader.BYTES + BODY_BYTES;
 
+  Receipt(long stream, long frames) {
+    this(stream, frames, 0);
+  }
+
+  Receipt askingFor(long nanos) {
+    return new Receipt(stream, frames, nanos);
+  }
+
   ByteBuf writeTo(ByteBuf out) {
-    byte[] body = ByteBuffer.allocate(BODY_BYTES).putLong(stream).putLong(frames).array();
+    byte[] body = ByteBuffer.allocate(BODY_BYTES).putLong(stream).putLong(frames).putLong(restNanos).array();
     return out.writeBytes(FrameHeader.of(null, body).encode()).writeBytes(body);
   }
 
@@ -41,6 +50,6 @@ record Receipt(long stream, long frames) {
       throw new MalformedMessage("there is no receipt of " + body.length + " bytes");
     }
     ByteBuffer in = ByteBuffer.wrap(body);
-    return new Receipt(in.getLong(), in.getLong());
+    return new Receipt(in.getLong(), in.getLong(), in.getLong());
   }
 }

@@ -165,6 +165,16 @@ final class Sockets implements AutoCloseable {
     bound.channel().config().setAutoRead(true);
   }
 
+  /**
+   * A link carries frames one way, so Linux would answer each with a packet at once. This holds
+   * only until it next has to acknowledge something unasked.
+   */
+  static void delayAcknowledgements(Channel channel) {
+    if (EPOLL && channel.isActive()) {
+      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    }
+  }
+
   /** Tells a refusal from a timeout or a missing route, which say nothing about the process. */
   static boolean isRefusal(Throwable cause) {
     return cause instanceof ConnectException

@@ -39,6 +39,8 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   /** So many dials find no address. */
   volatile int failingDials;
 
+ volatile long wantedRestNanos;
+
   final int port;
   final NodeId id;
   final TcpTransport transport;
@@ -116,6 +118,11 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   @Override
   public long longestRestNanos() {
     return 1_000_000;
+  }
+
+  @Override
+  public long wantedRestNanos() {
+    return wantedRestNanos;
   }
 
   @Override
