@@ -20,7 +20,7 @@ final class FactStreams {
   private static final int RECEIPTS_PER_IDLE = 8;
 
   /** A busy peer repeats its request far sooner. */
-  private static final long REQUEST_LIFE_NANOS = 500_000_000L;
+  private static final long REQUEST_LIFE_NANOS = 1_000_000_000L;
 
   private record Request(long restNanos, long heardAtNanos) {}
 
