@@ -1,5 +1,6 @@
 package org.accrete.server.transport;
 
+import org.accrete.core.env.Tune;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -208,7 +209,7 @@ final class PeerLink {
    */
   private void restAfter(int bytes) {
     long longestNanos = shared.watcher().longestRestNanos();
-    long askedNanos = shared.streams().restAskedBy(peer, wroteAtNanos);
+    long askedNanos = Math.max(shared.streams().restAskedBy(peer, wroteAtNanos), Tune.get("own", 1) > 0 ? shared.watcher().wantedRestNanos() : 0);
     if (shared.watcher().limitsPackets()) {
       coalescer.wrote(
           bytes, Math.max(askedNanos, shared.budget().spend(wroteAtNanos)), relays.getAndSet(false) ? longestNanos : 0);
