@@ -91,6 +91,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [stages as tasks](decisions/stages-as-tasks.md) | Why a large stage without recursion runs as a load does, and when it does not |
 | [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
 | [departures](decisions/departures.md) | Holding rows at the node, for half of its share, and going round a slow relay |
+| [gathering at relays](decisions/gathering-at-relays.md) | Fewer packets for floods and slow receivers, and packed checkpoints, on 200 machines |
 | [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
 | [staging and last copies](decisions/staging-and-last-copies.md) | Why staging left machines idle, and when a stand-in is worth its bytes |
 | [loads on 200 machines](decisions/loads-on-200-machines.md) | What the leader, the page cache and the slowest machine cost a load |

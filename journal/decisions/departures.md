@@ -56,5 +56,7 @@ Lineage took 70 s with no rests on links, and 64 s with them, but the first had 
 
 ## What is left
 
+[A later entry](gathering-at-relays.md) packs the checkpoints, and lets a slow receiver ask for fewer packets.
+
 A profile of two machines shows 76% of the node's own time in its workers, and under 6% in packing and relaying rows. A fact costs about 870 ns, and a quarter of that is misses of the cache and of the page tables in the index and the state.
 Checkpoints are 400 of the 1,050 MB.

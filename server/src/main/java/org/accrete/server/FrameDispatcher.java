@@ -1,6 +1,5 @@
 package org.accrete.server;
 
-import org.accrete.core.env.Tune;
 import org.accrete.control.Node;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -12,6 +11,11 @@ import org.accrete.server.transport.LinkListener;
 
 /** Stands between the transport and the parts of a node, and gives each its own traffic. */
 final class FrameDispatcher implements Network.Receiver, LinkListener {
+  /** Workers that are busy for less of the time can afford every packet. */
+  private static final double EASY_SHARE = 0.5;
+
+  private static final int MOST_RESTS_WANTED = 2;
+
   private final Node node;
   private final ThreadScheduler threads;
   private final RpcChannel requests;
@@ -61,9 +65,8 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
   /** It grows from nothing as the workers run out of idle time. */
   @Override
   public long wantedRestNanos() {
-    double from = Tune.get("from", 0.6);
-    double pressure = Math.max(0, threads.workersBusyShare() - from) / (1 - from);
-    return (long) (pressure * Tune.get("pace", 2) * (double) longestRestNanos());
+    double pressure = Math.max(0, threads.workersBusyShare() - EASY_SHARE) / (1 - EASY_SHARE);
+    return (long) (pressure * MOST_RESTS_WANTED * (double) longestRestNanos());
   }
 
   @Override

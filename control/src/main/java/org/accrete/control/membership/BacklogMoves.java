@@ -1,6 +1,5 @@
 package org.accrete.control.membership;
 
-import org.accrete.core.env.Tune;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -103,7 +102,7 @@ final class BacklogMoves {
     boolean hasBacklog = look();
     if (!candidates.isEmpty()) {
       moveIfReady();
-    } else if (hasBacklog && Tune.get("moves", 1) > 0 && areStagesRunning()) {
+    } else if (hasBacklog && areStagesRunning()) {
       announceIfWorthwhile();
     }
   }

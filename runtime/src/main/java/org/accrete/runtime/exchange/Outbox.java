@@ -134,7 +134,7 @@ public final class Outbox implements RowSender, AutoCloseable {
    * recursion's rows go by the {@link RelayPartitions}.
    */
   public void expectDeparturesOf(long rows) {
-    boolean areFew = rows < (long) members * VECTORS_PER_PACKET * limits.vectorRows() ;
+    boolean areFew = rows < (long) members * VECTORS_PER_PACKET * limits.vectorRows();
     for (int store : gatherable) {
       firstHopChannel[store] = areFew ? store + firstHopChannel.length : store;
     }

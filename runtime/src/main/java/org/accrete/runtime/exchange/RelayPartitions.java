@@ -9,14 +9,14 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Store;
 
 /**
  * Where one worker's rows are merged on their way, in a cluster so large that they take two hops.
  *
  * <p>A worker that sends to every partition seldom meets the same key twice. A relay gets what a
- * whole row of the grid has for one column, so its {@link SenderCombiner} does. And it sends on one large frame where it got many. Its rows are in
- * transit like any others: they keep their generation, and are counted at each hop.
+ * whole row of the grid has for one column, so its {@link SenderCombiner} does. And it sends on one
+ * large frame where it got many. Its rows are in transit like any others: they keep their
+ * generation, and are counted at each hop.
  */
 final class RelayPartitions {
   /**

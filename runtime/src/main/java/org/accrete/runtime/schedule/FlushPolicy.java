@@ -1,6 +1,5 @@
 package org.accrete.runtime.schedule;
 
-import org.accrete.core.env.Tune;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.runtime.exchange.Departures;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -69,7 +68,7 @@ public final class FlushPolicy {
    */
   public boolean isDueAtWave(
       long circulatingRows, boolean boundsRanks, long bufferedRows, long nowNanos) {
-    wantedRows = (long) (Tune.get("held", SHARE_HELD) * share * (double) circulatingRows);
+    wantedRows = (long) (SHARE_HELD * share * (double) circulatingRows);
     return decide(true, boundsRanks ? 0 : wantedRows, bufferedRows, nowNanos);
   }
 

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
@@ -92,6 +94,40 @@ class OutboxTest {
     }
   }
 
+  /**
+   * The first of four nodes in a square reaches the last, which has the rows' key, by the second.
+   */
+  @Test
+  void aRecursionsRowsAreGatheredAtARelayOnlyWhileTheyAreFew() {
+    List<Integer> receivers = new ArrayList<>();
+    RoutingTable routes =
+        new RoutingTable(
+            new FrameCodec.Header(1, 1, 0, 0),
+            4,
+            new int[] {0, 1, 2, 3},
+            1,
+            member -> member == 3 ? 1 : member,
+            member -> member == 3 ? 2 : member,
+            (_, member) -> receivers.add(member),
+            new Departures(List.of(() -> {})));
+    long key =
+        LongStream.range(0, 100)
+            .filter(each -> Hashing.partition(Hashing.ofOne(each), 4) == 3)
+            .findFirst()
+            .orElseThrow();
+    try (Outbox outbox =
+        outbox(CHANNELS, routes, RuntimeLimits.standard(), new SymbolDictionary())) {
+      outbox.setRecursive(IntStream.of(0));
+      for (long rows : List.of(100L, 1_000_000L, 100L)) {
+        outbox.expectDeparturesOf(rows);
+        outbox.send(0, new long[][] {{key}}, 1, 0, 0);
+        outbox.flush();
+      }
+    }
+
+    assertEquals(List.of(1, 3, 1), receivers);
+  }
+
   private static Outbox outbox(
       List<Channel> channels,
       int partitions,
@@ -108,6 +144,11 @@ class OutboxTest {
             member -> member,
             (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox),
             new Departures(List.of(() -> {})));
+    return outbox(channels, routes, limits, symbols);
+  }
+
+  private static Outbox outbox(
+      List<Channel> channels, RoutingTable routes, RuntimeLimits limits, SymbolDictionary symbols) {
     return new Outbox(
         channels,
         routes,

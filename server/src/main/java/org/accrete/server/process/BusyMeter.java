@@ -15,7 +15,7 @@ final class BusyMeter {
   private volatile long windowStartNanos;
   private long idleAtStartNanos;
   private volatile boolean busy;
- private volatile double share;
+  private volatile double share;
 
   /** {@code meanIdleNanos} gives the time that the threads have been idle so far, on average. */
   BusyMeter(LongSupplier meanIdleNanos, long nowNanos) {

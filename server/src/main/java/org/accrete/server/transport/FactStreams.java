@@ -69,6 +69,8 @@ final class FactStreams {
   /** The rest between writes that the peer has lately asked for. */
   long restAskedBy(NodeId peer, long nowNanos) {
     Request last = requests.get(peer);
-    return last != null && nowNanos - last.heardAtNanos() < REQUEST_LIFE_NANOS ? last.restNanos() : 0;
+    return last != null && nowNanos - last.heardAtNanos() < REQUEST_LIFE_NANOS
+        ? last.restNanos()
+        : 0;
   }
 }

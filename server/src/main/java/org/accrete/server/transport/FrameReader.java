@@ -1,6 +1,5 @@
 package org.accrete.server.transport;
 
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

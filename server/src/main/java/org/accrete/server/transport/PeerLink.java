@@ -1,6 +1,5 @@
 package org.accrete.server.transport;
 
-import org.accrete.core.env.Tune;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -179,8 +178,7 @@ final class PeerLink {
       ByteBuf bytes =
           retained == null
               ? queue.take(open.alloc(), Optional::empty, _ -> {})
-              : queue.take(
-                  open.alloc(), this::receiptForPeer, retained::add);
+              : queue.take(open.alloc(), this::receiptForPeer, retained::add);
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       if (lane == TrafficClass.FACTS) {
@@ -209,12 +207,17 @@ final class PeerLink {
    */
   private void restAfter(int bytes) {
     long longestNanos = shared.watcher().longestRestNanos();
-    long askedNanos = Math.max(shared.streams().restAskedBy(peer, wroteAtNanos), Tune.get("own", 1) > 0 ? shared.watcher().wantedRestNanos() : 0);
+    long askedNanos = shared.streams().restAskedBy(peer, wroteAtNanos);
     if (shared.watcher().limitsPackets()) {
       coalescer.wrote(
-          bytes, Math.max(askedNanos, shared.budget().spend(wroteAtNanos)), relays.getAndSet(false) ? longestNanos : 0);
+          bytes,
+          Math.max(askedNanos, shared.budget().spend(wroteAtNanos)),
+          relays.getAndSet(false) ? longestNanos : 0);
     } else {
-      coalescer.wrote(bytes, Math.max(askedNanos, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0), 0);
+      coalescer.wrote(
+          bytes,
+          Math.max(askedNanos, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0),
+          0);
     }
   }
 

@@ -32,7 +32,8 @@ record Receipt(long stream, long frames, long restNanos) {
   }
 
   ByteBuf writeTo(ByteBuf out) {
-    byte[] body = ByteBuffer.allocate(BODY_BYTES).putLong(stream).putLong(frames).putLong(restNanos).array();
+    byte[] body =
+        ByteBuffer.allocate(BODY_BYTES).putLong(stream).putLong(frames).putLong(restNanos).array();
     return out.writeBytes(FrameHeader.of(null, body).encode()).writeBytes(body);
   }
 

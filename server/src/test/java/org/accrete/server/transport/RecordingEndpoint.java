@@ -39,7 +39,7 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   /** So many dials find no address. */
   volatile int failingDials;
 
- volatile long wantedRestNanos;
+  volatile long wantedRestNanos;
 
   final int port;
   final NodeId id;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.accrete.core.env.Network.Traffic;
@@ -96,6 +97,24 @@ class ResumedLinkTest {
     proxies.forEach(proxy -> assertTrue(proxy.connections.get() > 30));
     assertNothingElse(one, other);
     assertNothingElse(other, one);
+  }
+
+  @Test
+  void smallFramesWaitForTheRestThatTheirReceiverAsksFor() throws Exception {
+    RecordingEndpoint sender = open(PATIENT);
+    RecordingEndpoint busy = open(PATIENT);
+    busy.wantedRestNanos = PATIENT.toNanos();
+    List<byte[]> waiting = List.of();
+    for (int round = 0; round < 10 && waiting.isEmpty(); round++) {
+      expect(sender, send(busy, sender, 1));
+      List<byte[]> sent = send(sender, busy, 1);
+      waiting = busy.received.poll(1, TimeUnit.SECONDS) == null ? sent : List.of();
+    }
+    assertEquals(1, waiting.size());
+
+    List<byte[]> large = send(sender, busy, 100_000);
+    expect(busy, waiting);
+    expect(busy, large);
   }
 
   @Test
