@@ -178,7 +178,8 @@ class IndexedFactsTest {
 
     long bytes = checkpoint(store, store(new NativeMemory(), Optional.of(index())));
 
-    assertEquals((long) INDEXED * INDEXED / VECTOR * (headersOfASection + VECTOR), bytes);
+    assertEquals(
+        (long) INDEXED * INDEXED / VECTOR * (headersOfASection + VECTOR / Byte.SIZE), bytes);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.port.NodeTuning;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Codec;
@@ -61,13 +62,29 @@ class CostPerRowTest {
   private static final double MOST_FALL = 0.85;
 
   private record Job(
-      String name, String program, DirectSolver solver, String kind, int snapshots) {}
+      String name,
+      String program,
+      DirectSolver solver,
+      String kind,
+      int snapshots,
+      RoutingPolicy routing) {
+    Job(String name, String program, DirectSolver solver, String kind, int snapshots) {
+      this(name, program, solver, kind, snapshots, RoutingPolicy.DEFAULT);
+    }
+  }
 
   private static final List<Job> JOBS =
       List.of(
           new Job("lineage", "lineage", DirectSolver.LINEAGE, "universe", 30),
           new Job("deep-paths", "shortest-paths", DirectSolver.SHORTEST_PATHS, "deep-forest", 60),
           new Job("deep-components", "components", DirectSolver.COMPONENTS, "deep-forest", 60),
+          new Job(
+              "relayed-components",
+              "components",
+              DirectSolver.COMPONENTS,
+              "deep-forest",
+              60,
+              new RoutingPolicy(0)),
           new Job("realistic-lineage", "lineage", DirectSolver.LINEAGE, "realistic-universe", 30),
           new Job("wide-lineage", "lineage", DirectSolver.LINEAGE, "realistic-universe", 10),
           new Job(
@@ -120,7 +137,10 @@ class CostPerRowTest {
   private static List<Figure> measure(Job job) {
     List<Figure> figures = new ArrayList<>();
     ScenarioResult result =
-        new Drill(job.name(), settings(), cluster -> figures.addAll(new Run(job, cluster).play()))
+        new Drill(
+                job.name(),
+                settings(job.routing()),
+                cluster -> figures.addAll(new Run(job, cluster).play()))
             .seeded(1)
             .run();
     result
@@ -134,7 +154,7 @@ class CostPerRowTest {
   /**
    * Batches are large enough for their headers not to count, and plans are those of large inputs.
    */
-  private static DrillSettings settings() {
+  private static DrillSettings settings(RoutingPolicy routing) {
     DrillSettings usual = DrillSettings.of(5);
     RuntimeLimits real = RuntimeLimits.standard();
     RuntimeLimits limits =
@@ -163,7 +183,7 @@ class CostPerRowTest {
             MILLISECOND,
             MILLISECOND,
             0),
-        new NodeTuning(tuning.timings(), planner, tuning.storage(), tuning.routing(), limits),
+        new NodeTuning(tuning.timings(), planner, tuning.storage(), routing, limits),
         usual.budgetBytes());
   }
 
