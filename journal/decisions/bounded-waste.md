@@ -63,8 +63,14 @@ Of about 4.8 s, 0.9 go before the first stage, probably into the attempt as a sm
 That is 4.1 to 4.6 times as long as 100 wide layers take, where the aim was 4. Fewer hops would also gather walks along one merger tree, which are about to end by then.
 The small query has already made over a thousand round trips, and could pass that on.
 
+## The next value
+
+The first version trusted any estimate, and sorted as soon as it expected a million pairs. The library's check for missing snapshots then took several more stages in `sublink-trees`, since a `min` column is guessed to have
+as many values as the square root of its rows. The pass now needs eight million pairs, and leaves alone what depends on such a guess.
+
 ## What is left
 
+- The next value is still found by pairing if it comes from a recursion or an aggregate. Choosing when the true sizes are known would mend that.
 - The limit counts facts, not joins, and allows each partition 1,500 wasted firings a second. So the hub above costs 3.2 times the least, and a small or slow stage may cost more.
 - The leader hears of joins every 0.2 s. With 60,000 edges and fast simulated workers, longest paths made 7.5 joins an edge in all.
 - A cycle stops the countdown for all keys behind it. Ordering the strongly connected components would mend that.

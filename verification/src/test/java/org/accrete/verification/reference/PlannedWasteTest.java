@@ -156,7 +156,7 @@ class PlannedWasteTest {
         """
       })
   void theNextValueIsFoundBySorting(String rules) {
-    int rows = 2_000;
+    int rows = 4_000;
     InterpretedQuery query =
         over(IntStream.range(0, rows).mapToObj(id -> row(7, 3L * id, 0)).toList(), 1);
     assertEquals(

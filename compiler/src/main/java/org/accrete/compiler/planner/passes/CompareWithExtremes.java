@@ -65,7 +65,8 @@ final class CompareWithExtremes implements Pass {
           GroupComparison.of(clause, clause.head().variables(), test, side, other).orElse(null);
       if (comparison == null
           || stratum.isRecursive(comparison.offers())
-          || !comparison.pairsEachValue(FEWEST_ROWS, program, statistics)
+          || !comparison.hasPairs(
+              (double) statistics.thresholds().largeRows(), FEWEST_ROWS, program, statistics)
           || statistics.mayFail(clause)
           || statistics.mayFail(comparison.offers())) {
         return Optional.empty();

@@ -66,8 +66,8 @@ record GroupComparison(Clause offers, List<Register> group, List<Goal> rest) {
     return Lists.concat(needed, beside);
   }
 
-  /** Whether the pairs are many, and each value is in so many of them on average. */
-  boolean pairsEachValue(int times, LogicalProgram program, ProgramStatistics statistics) {
+  /** Whether there are more than so many pairs, with each value in {@code times} on average. */
+  boolean hasPairs(double fewest, int times, LogicalProgram program, ProgramStatistics statistics) {
     JoinEstimate estimate = statistics.estimate(offers.body());
     double size = estimate.rows() / estimate.distinct(group);
     for (Atom atom : offers.atoms()) {
@@ -79,7 +79,7 @@ record GroupComparison(Clause offers, List<Register> group, List<Goal> rest) {
     }
     double pairs = size * statistics.estimate(rest).rows();
     return size >= statistics.thresholds().requiredRatio(FEWEST_IN_GROUP)
-        && pairs > statistics.thresholds().largeRows()
+        && pairs > fewest
         && pairs >= estimate.rows() * statistics.thresholds().requiredRatio(times);
   }
 

@@ -1,8 +1,11 @@
 package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -31,17 +34,27 @@ final class SortForNearest implements Pass {
   /** Sorting a value and finding it again costs about as much as so many comparisons. */
   private static final int FEWEST_BOUNDS = 32;
 
+  /** The further stages take as long as pairing so many times the rows of a large relation. */
+  private static final int FEWEST_PAIRS_PER_LARGE = 8;
+
   /** A value's place among rows with the same key. A bound comes just before or after. */
   private static final int VALUE = 1;
 
   @Override
   public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
     Rewriter rewriter = new Rewriter(program, statistics, program.newNames(), new ArrayList<>());
+    // The sizes of recursions, and the numbers of merged values, are guesses that run far too high.
+    Set<String> guessed = new HashSet<>();
     for (LogicalProgram.Stratum stratum : program.strata()) {
       Definition relation = stratum.definitions().getFirst();
-      if (!stratum.isRecursive()
-          && stratum.isPlain()
-          && (relation.merge() == Merge.MIN || relation.merge() == Merge.MAX)) {
+      boolean hasEstimates =
+          !stratum.isRecursive()
+              && stratum.isPlain()
+              && Collections.disjoint(guessed, stratum.inputs());
+      if (!hasEstimates || relation.merge() != Merge.SET) {
+        guessed.addAll(stratum.names());
+      }
+      if (hasEstimates && (relation.merge() == Merge.MIN || relation.merge() == Merge.MAX)) {
         Definition rewritten =
             relation.rewriteClauses(
                 clause -> List.of(rewriter.rewrite(clause, relation.merge() == Merge.MIN)));
@@ -59,6 +72,7 @@ final class SortForNearest implements Pass {
 
     Clause rewrite(Clause clause, boolean rises) {
       List<Register> head = clause.head().variables();
+      double fewestPairs = FEWEST_PAIRS_PER_LARGE * (double) statistics.thresholds().largeRows();
       for (Goal test : clause.atoms().size() < 2 ? List.<Goal>of() : clause.body()) {
         Inequality sides = Inequality.of(test).orElse(null);
         if (sides == null || !head.getLast().equals(rises ? sides.greater() : sides.lesser())) {
@@ -68,7 +82,7 @@ final class SortForNearest implements Pass {
         Optional<GroupComparison> comparison =
             GroupComparison.of(
                     clause, head.subList(0, head.size() - 1), test, head.getLast(), bound)
-                .filter(each -> each.pairsEachValue(FEWEST_BOUNDS, program, statistics))
+                .filter(each -> each.hasPairs(fewestPairs, FEWEST_BOUNDS, program, statistics))
                 .filter(each -> canBeSplit(clause, each, bound));
         if (comparison.isPresent()) {
           return sorted(clause, comparison.get(), bound, rises, isStrict(test));
