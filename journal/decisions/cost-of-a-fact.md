@@ -57,6 +57,9 @@ Two nodes of two threads then ran side by side, one of each build, and each had 
 
 The profile of the last run puts the difference in the hashed stores, which did not change.
 
+At `b6adcb4d`, which has other changes too, three nodes of two threads on five cores took 198 processor ns an edge for a repeat of paths on a forest of 60 million edges, and 383 for components.
+In an earlier sitting on six cores, `4719ff91` took 230 and 600, and GAP 65 and 240. These are single runs. The answers were exact, also with the leader killed.
+
 ## Neighbours as positions
 
 The commit "Try neighbours as positions, a slot for each, and frontiers as bitmaps" rewrites a stored graph so that a vertex is its partition's first position plus its ordinal. A switch makes routing and finding plain arithmetic.
