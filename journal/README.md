@@ -56,6 +56,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one zero](decisions/negative-zero.md) | Negative zero becomes zero where values enter and where floats are computed |
 | [sums and merged rows](decisions/sums-and-merged-rows.md) | A sum takes every row, and a question says when it has merged rows |
 | [sums along trees](decisions/sums-along-trees.md) | Aggregates and negation inside a recursion count each group down, with no rounds |
+| [iteration by steps](decisions/iteration-by-steps.md) | Each step of a rising counter is a program of its own, and sums are added in 128 bits |
 | [composition](decisions/composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
 | [why](decisions/why.md) | Derivations by rewriting the source program, and the values and closures that need another search |
 | [planner](decisions/planner.md) | One stage at a time, join orders, and which indexes to keep |

@@ -64,7 +64,4 @@ A quarter of the time goes into finding keys in the index, a quarter into the co
 Nine groups in ten have one row, and could pass straight through if each link carried its group's size. A cycle of such groups would then have to be found by counting finished keys.
 Rules that exclude each other, such as one for leaves and one for the rest, are not recognised, and take three times as long.
 
-## Room for counters
-
-A recursion by steps has a column that `KeyOrder` gives up as "computed from the recursion's own rows". It should be recognised before that. Today PageRank is accepted with the vertex as its key, and fails on the graph's cycles.
-`OrderedRecursion` already derives a recursion in layers that the planner unrolls, which is what steps need.
+A recursion whose counter rises is [derived in another way](iteration-by-steps.md).
