@@ -6,7 +6,8 @@ The causes below come from that run's samples, from profiles of its leader and o
 
 ## The answer
 A third run, of `fdbf7e5e`, took **170 s**: 21 for staging, 130 for the pass, and 20 for the last copies. It is a single run, on other machines, so it does not tell the remedies' gains apart.
-It lacked the direct writes, the factor of 1.6, the rule for owners that are behind, and the verdicts that stand. **Those had not run on more than one machine when this was written.**
+The universe, with a machine lost, took **159 s**, where it had taken 145. Staging fell from 47 to 26 s, but the last 50 s went on one machine that ran at 4 to 20% of the others' speed.
+That build lacked the direct writes, the factor of 1.6, the rule for owners that are behind, and the verdicts that stand. **Those had not run on more than one machine when this was written.**
 
 ## A leader without partitions
 A spared coordinator owned one partition, so it fetched every broadcast table and made a part of every load. It now holds none, and the class that weighted the shares is gone. The rule is the same for one thread from 20 nodes on, so the simulator meets it.
@@ -95,6 +96,7 @@ A load whose partitions are sorted in slices has a higher peak, which was not me
 
 ## What stands in the way
 - **The slowest machine's own copies.** They are 7 GB, and begin to exist only after 30 s. Only a placement that gives it less can shorten that further.
-- A snapshot of the coordinators' state holds up commits for about two seconds while 28,600 blocks are listed.
+- A sick machine keeps its partitions during a load. In the third run one was called sick 40 s before the universe's last copy, and was relieved only by the next query.
+- A few commits take 2 to 4 s, and no task is dealt meanwhile. In one profile a snapshot of the coordinators' state took about as long. We did not trace the others.
 - The first six seconds of staging and of the pass go on handshakes and on compiling.
 - A maker's sort waits for memory for 6% of a worker's time, as it gathers each bin from 775 pages.
