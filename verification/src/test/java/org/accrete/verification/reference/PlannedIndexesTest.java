@@ -66,6 +66,14 @@ class PlannedIndexesTest {
   }
 
   @Test
+  void oneSeedWithTheRowsOfManyIsNoLookup() {
+    List<List<Value>> members = members();
+    LongStream.range(1000, 1400).forEach(particle -> members.add(row(particle, 9L, 905L)));
+    run(given(LINEAGE, "member", members, 905), 1);
+    assertTrue(rowsInKeptJoins() > 0);
+  }
+
+  @Test
   void aScanSendsOnlyTheRowsWithinTheBoundsOfWhatItJoins() {
     String rules = ".decl held(p: number) .output held held(p) :- member(p, _, h), start(h).";
     run(given(LINEAGE, "member", members(), LongStream.range(900, 960).toArray()), 1);

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.passes;
 
+import org.accrete.compiler.planner.analysis.SeedWeight;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.accrete.core.query.Cancellation;
  * all of its witnesses or none, and the counting is taken out too.
  *
  * <p>A recursion from a few seeds is left to look its rows up, unless the join is already cached.
+ * A seed that has the rows of many keys, as a giant halo does, counts as that many.
  */
 final class HoistInvariantJoins implements Pass {
   private static final int FEWEST_ROWS_A_FACT = 8;
@@ -87,9 +89,7 @@ final class HoistInvariantJoins implements Pass {
       if (stratum.isRecursive()
           && stratum.isPlain()
           && stratum.inputs().stream().anyMatch(statistics::isLargeInput)) {
-        boolean isLookup =
-            statistics.seeds(stratum)
-                <= statistics.thresholds().requiredRatio(Heuristics.LOOKUP_KEYS);
+        boolean isLookup = isLookup(stratum, statistics);
         for (Definition relation : stratum.definitions()) {
           Cancellation.check();
           List<Definition> hoisted = hoist(relation, stratum, names, statistics);
@@ -102,6 +102,21 @@ final class HoistInvariantJoins implements Pass {
       }
     }
     return program.with(changed);
+  }
+
+  private static boolean isLookup(LogicalProgram.Stratum stratum, ProgramStatistics statistics) {
+    double most = (double) statistics.thresholds().requiredRatio(Heuristics.LOOKUP_KEYS);
+    if (statistics.seeds(stratum) > most) {
+      return false;
+    }
+    SeedWeight seeds = new SeedWeight(stratum, statistics);
+    return stratum.clauses().stream()
+        .flatMap(clause -> split(clause, stratum, statistics).stream())
+        .filter(split -> split.key().size() == 1)
+        .allMatch(split ->
+            seeds.inAverageKeys(
+                    split.entry().relation(), split.entry().columnsOf(split.key()).getFirst())
+                <= most);
   }
 
   /** The joins that are taken out, followed by the relation's new definition. */
