@@ -161,6 +161,7 @@ public final class PassManager {
     }
     List<TaskBoard> running = runningBoards();
     running.forEach(board -> board.heard(node, wanted.getOrDefault(board.table, List.of()), now));
+    running.forEach(board -> dealer.noteOvertaken(board, now));
     List<TaskBoard> open = running.stream().filter(this::mayDeal).toList();
     return new LeaderReply.PassTasks(
         dealer.deal(node, open, now).stream().map(this::withSlices).toList(),

@@ -46,6 +46,7 @@ final class TaskBoard {
 
   /** One node's attempt at one task. */
   static final class Attempt {
+    final long dealtMillis;
     long beganMillis;
     PassStatus.Attempt status;
     long stepBeganMillis;
@@ -65,6 +66,7 @@ final class TaskBoard {
 
     Attempt(PassStatus.Attempt status, long nowMillis) {
       this.status = status;
+      dealtMillis = nowMillis;
       beganMillis = nowMillis;
       stepBeganMillis = nowMillis;
       heardMillis = nowMillis;
@@ -95,6 +97,9 @@ final class TaskBoard {
   /** The nodes that have asked for its tasks since those could be dealt. */
   final Set<NodeId> askers = new HashSet<>();
 
+  /** The nodes whose attempts were {@linkplain #isLeftBehind left behind}, and lost to others. */
+  final Set<NodeId> overtaken = new HashSet<>();
+
   /** For a pass that leaves runs, the nodes that have each partition's. */
   final Map<Integer, Set<NodeId>> runHolders = new HashMap<>();
 
@@ -120,6 +125,7 @@ final class TaskBoard {
   private boolean hasSoundMakers;
   private long finished;
   private long finishedMillis;
+  private long finishedSinceDealtMillis;
   private long finishedWorkMillis;
 
   /** Its tasks count as large until it is told the {@linkplain #setInput size of its input}. */
@@ -230,9 +236,16 @@ final class TaskBoard {
         .ifPresent(attempt -> {
           finished++;
           finishedMillis += nowMillis - attempt.beganMillis;
+          finishedSinceDealtMillis += nowMillis - attempt.dealtMillis;
           finishedWorkMillis += attempt.workMillis;
           if (attempt.isMaking() && runHolders.containsKey(partition)) {
             noteMaking(nowMillis - attempt.beganMillis);
+          }
+        });
+    attemptsAt(partition)
+        .forEach((other, attempt) -> {
+          if (!other.equals(node) && isLeftBehind(attempt, nowMillis)) {
+            overtaken.add(other);
           }
         });
     // The other attempts at it say nothing of the partition's next task.
@@ -327,6 +340,18 @@ final class TaskBoard {
     int times = awaitsLateCopy(attempt) ? 6 : 2;
     return (lags(attempt) && attempt.makingMillis() - ageMillis > usualMakingMillis / 2)
         || (finished > 0 && ageMillis > times * (LEAST_OVERDUE_MILLIS + finishedMillis / finished));
+  }
+
+  /**
+   * For tasks that are dealt together, and so should end together: whether half have ended, and
+   * this one has had half as long again as those. It needs no word from a node that hardly runs.
+   */
+  boolean isLeftBehind(Attempt attempt, long nowMillis) {
+    return (attempt.isMaking() || attempt.status.step() == Step.QUEUED)
+        && finished > 0
+        && 2 * made.cardinality() >= partitions
+        && nowMillis - attempt.dealtMillis
+            > LEAST_OVERDUE_MILLIS / 2 + LAGGING_FACTOR * finishedSinceDealtMillis / finished;
   }
 
   /** How much of the pass is done, from 0 to 1. */

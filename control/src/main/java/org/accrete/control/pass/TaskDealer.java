@@ -47,7 +47,7 @@ final class TaskDealer {
   private static final int TINY_BYTES_FOR_A_ROW = 2;
 
   /** A task that is dealt with others has at most so many times the rows of a small one. */
-  private static final int SMALL_TASKS_IN_ONE = 8;
+  private static final int SMALL_TASKS_IN_ONE = 16;
 
   /** It has at most so many bytes for each of those. */
   private static final int TOGETHER_BYTES_FOR_A_ROW = 40;
@@ -83,9 +83,14 @@ final class TaskDealer {
     int partition = status.task().partition();
     TaskBoard.Attempt attempt = board.attemptsOf(node).get(partition);
     if (status.step() == Step.QUEUED) {
-      return attempt != null
-          && liveAttempts(board, partition, nowMillis)
-              .anyMatch(other -> other.beganMillis > attempt.beganMillis);
+      boolean isTaken =
+          attempt != null
+              && liveAttempts(board, partition, nowMillis)
+                  .anyMatch(other -> other.dealtMillis > attempt.dealtMillis);
+      if (isTaken && board.isLeftBehind(attempt, nowMillis)) {
+        board.overtaken.add(node);
+      }
+      return isTaken;
     } else if (attempt == null || board.moved.get(partition)) {
       return false;
     }
@@ -106,6 +111,14 @@ final class TaskDealer {
         status.done() <= MOST_DONE_WHEN_MOVED
             && hasBetterMaker(state.view().placement().get(partition), board, nowMillis));
     return board.moved.get(partition);
+  }
+
+  /** A node that others had to relieve of small tasks is spared those of the next passes. */
+  void noteOvertaken(TaskBoard board, long nowMillis) {
+    if (dealsTogether(board)) {
+      board.overtaken.forEach(node -> slowAtMillis.put(node, nowMillis));
+    }
+    board.overtaken.clear();
   }
 
   private boolean isSlow(NodeId node, long nowMillis) {
@@ -175,7 +188,7 @@ final class TaskDealer {
 
   private void dealOwn(NodeId node, TaskBoard board, long nowMillis, List<PassTask> dealt) {
     for (ReplicaSet replicas : open(node, board, nowMillis)) {
-      if (replicas.owner().equals(node)
+      if ((replicas.owner().equals(node) || isSlow(replicas.owner(), nowMillis))
           && liveAttempts(board, replicas.partition(), nowMillis).findAny().isEmpty()) {
         dealt.add(begin(node, board, replicas.partition(), nowMillis));
       }
@@ -273,7 +286,10 @@ final class TaskDealer {
                 .filter(isUntaken.negate())
                 .filter(each ->
                     liveAttempts(board, each.partition(), nowMillis)
-                        .allMatch(attempt -> board.isOverdue(attempt, nowMillis)))
+                        .allMatch(attempt ->
+                            board.isOverdue(attempt, nowMillis)
+                                || (dealsTogether(board)
+                                    && board.isLeftBehind(attempt, nowMillis))))
                 .findFirst())
         .map(ReplicaSet::partition);
   }

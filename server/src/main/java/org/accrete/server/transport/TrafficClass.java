@@ -15,6 +15,9 @@ enum TrafficClass {
 
   private static final long URGENT_IDLE_NANOS = 2_000_000_000;
 
+  /** Every pass of a query pulls from all nodes, and their links should outlast a scan between. */
+  private static final int IDLE_TIMES_OF_COPIES = 4;
+
   /**
    * How long data may go unacknowledged. TCP doubles its wait after each loss, so a connection that
    * sat out a long partition would stay silent for as long again. We give it up and dial afresh.
@@ -31,7 +34,11 @@ enum TrafficClass {
    * links.
    */
   long idleNanos(Duration longest) {
-    return this == URGENT ? Math.min(URGENT_IDLE_NANOS, longest.toNanos()) : longest.toNanos();
+    return switch (this) {
+      case URGENT -> Math.min(URGENT_IDLE_NANOS, longest.toNanos());
+      case COPIES -> IDLE_TIMES_OF_COPIES * longest.toNanos();
+      case FACTS, SMALL_QUERIES -> longest.toNanos();
+    };
   }
 
   /** Whether taking one of its frames may mean waiting for a disk. */

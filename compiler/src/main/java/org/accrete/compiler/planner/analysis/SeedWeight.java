@@ -35,7 +35,9 @@ public final class SeedWeight {
         && head.contains(variable)) {
       values.add(constant.bits());
     } else if (goal instanceof Goal.Match(Atom atom)) {
-      statistics.input(atom.relation()).filter(input -> input.rows() <= Heuristics.LOOKUP_KEYS)
+      statistics
+          .input(atom.relation())
+          .filter(input -> input.rows() <= Heuristics.LOOKUP_KEYS)
           .stream()
           .flatMap(input -> atom.only(head::contains).columns().stream().map(input::sampleOf))
           .flatMapToLong(Arrays::stream)

@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.compiler.planner.analysis.SeedWeight;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.analysis.Cardinality;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.analysis.SeedWeight;
 import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.CanonicalForm;
@@ -34,8 +34,8 @@ import org.accrete.core.query.Cancellation;
  * <p>If the relation counts, and the recursion only says which keys are wanted, then each key gets
  * all of its witnesses or none, and the counting is taken out too.
  *
- * <p>A recursion from a few seeds is left to look its rows up, unless the join is already cached.
- * A seed that has the rows of many keys, as a giant halo does, counts as that many.
+ * <p>A recursion from a few seeds is left to look its rows up, unless the join is already cached. A
+ * seed that has the rows of many keys, as a giant halo does, counts as that many.
  */
 final class HoistInvariantJoins implements Pass {
   private static final int FEWEST_ROWS_A_FACT = 8;

@@ -392,13 +392,14 @@ public final class AccessPathEnumerator {
       PartialPlan before, Goal goal, Atom atom, Index index, double buildCost) {
     PartialPlan partial = before.copy();
     partial.updateEstimate(cost -> cost.addCost(buildCost).addCostPerRow(CostEstimate.PROBE));
-    boolean sendsScan =
-        goal instanceof Goal.Match
-            && before.joinsDone() == 1
-            && !(index.table().route() instanceof Route.Everywhere)
-            && !before.location().equals(Optional.of(atom.at(index.key())));
+    boolean isCostly =
+        index.table().route() instanceof Route.Everywhere
+            ? index.rows() > indexes.thresholds().broadcastRows()
+            : !before.location().equals(Optional.of(atom.at(index.key())));
     double inRange =
-        sendsScan ? RangeFilter.apply(partial, atom, relations, indexes.thresholds()) : 1;
+        goal instanceof Goal.Match && before.joinsDone() == 1 && isCostly
+            ? RangeFilter.apply(partial, atom, relations, indexes.thresholds())
+            : 1;
     partial.routeTo(atom, index, partitions);
     // The estimates below already leave out the rows that were out of range.
     partial.updateEstimate(cost -> cost.times(1 / inRange));

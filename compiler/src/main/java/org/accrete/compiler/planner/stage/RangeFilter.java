@@ -19,8 +19,9 @@ import org.accrete.core.table.Statistics;
 
 /**
  * Drops scanned rows that lie outside the bounds of the relation that they are to be joined with,
- * before they are sent to it. Unlike a copy of that relation, the bounds cost no more on a large
- * cluster. They help where ids are ordered, as those of one snapshot's haloes usually are.
+ * before they are sent to it, or looked up in a copy that outgrows the cache. Unlike a copy of that
+ * relation, the bounds cost no more on a large cluster. They help where ids are ordered, as those
+ * of one snapshot's haloes usually are.
  */
 final class RangeFilter {
   /** The tests cost far less than sending a row. */
