@@ -33,7 +33,7 @@ record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<
             .filter(relation -> FieldPattern.anyGives(asked, relation))
             .collect(Collectors.toMap(relation -> relation, run::lacking));
     boolean mayFindOthers =
-        patterns().anyMatch(this::mayChooseOthers)
+        patterns().anyMatch(pattern -> mayChooseOthers(pattern, selection.snapshots()))
             || run.droppedFields().stream().anyMatch(each -> FieldPattern.anyGives(asked, each));
     Map<Integer, List<String>> held = new HashMap<>();
     for (int number : run.numbers()) {
@@ -94,8 +94,11 @@ record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<
     return !patterns().allMatch(this::isRecorded);
   }
 
-  private boolean mayChooseOthers(FieldPattern pattern) {
-    return stored.stream().noneMatch(pattern::chooses) || !isRecorded(pattern);
+  /** A recorded wildcard may have been matched only in other snapshots than those now named. */
+  private boolean mayChooseOthers(FieldPattern pattern, SnapshotList chosen) {
+    return stored.stream().noneMatch(pattern::chooses)
+        || !isRecorded(pattern)
+        || (!pattern.isExact() && !chosen.equals(SnapshotList.ALL));
   }
 
   private boolean isRecorded(FieldPattern pattern) {

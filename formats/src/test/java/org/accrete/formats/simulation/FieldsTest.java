@@ -199,6 +199,21 @@ class FieldsTest {
   }
 
   @Test
+  void aRecordedWildcardFindsTheFurtherFieldsOfANamedSnapshot() throws IOException {
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9);
+    run.strip("GroupMassType", 1);
+    run.add(1, 9, 9);
+    load("Group/GroupMass");
+    chosen = SnapshotList.parse("0");
+    load("Group/GroupMass*");
+    chosen = SnapshotList.parse("1");
+    assertTrue(load("Group/GroupMass*"));
+    assertEquals(9, column("GroupMassType", 0, 1).size());
+    assertEquals(Map.of("GroupMassType", "0"), lacking());
+    assertFalse(load("Group/GroupMass*"));
+  }
+
+  @Test
   void aFieldThatOnlySomeChunksHaveIsRefused() throws IOException {
     ToySimulation run = new ToySimulation(folder, Code.AREPO, 2, 3).add(0, 900, 2);
     run.strip("GroupMassType", 1);
