@@ -91,6 +91,14 @@ def test_bad_files_add_nothing_and_lose_nothing(cluster: Any, run: Path, name: s
     assert described(cluster, name)["version"] == version
 
 
+def test_a_field_whose_type_changes_is_named(cluster: Any, anywhere: Path, name: str) -> None:
+    for chunk in anywhere.glob("groups_005/*"):
+        with h5py.File(chunk, "a") as file:
+            file["Subhalo/SubhaloSpin"] = file["Subhalo/SubhaloLen"][:]
+    with pytest.raises(accrete.InputError, match="SubhaloSpin: the snapshots differ in the type"):
+        cluster.load_simulation(name, anywhere, snapshots="4-5", fields="Subhalo/SubhaloSpin")
+
+
 def test_a_field_does_not_join_a_relation_of_ones_own(cluster: Any, run: Path, name: str) -> None:
     cluster.load_simulation(name, run, snapshots=4)
     schema = ".decl SubhaloVmax(halo: number, value: float)\n.input SubhaloVmax"

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.FieldPattern;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
@@ -85,6 +86,19 @@ record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<
             run.cataloguesOnly() && tables.isEmpty()
                 ? "Only catalogues are loaded, so name a field of their haloes."
                 : "accrete inspect FILE lists the fields of a snapshot or a catalogue.");
+      }
+    }
+  }
+
+  /** Fails if the snapshots of one load disagree about a field's columns. */
+  static void requireOneShape(List<RelationSchema> given) {
+    Map<String, RelationSchema> first = new HashMap<>();
+    for (RelationSchema schema : given) {
+      if (!first.computeIfAbsent(schema.relation(), _ -> schema).equals(schema)) {
+        throw new InputError(
+            "the field " + schema.relation(),
+            "the snapshots differ in the type or the number of its values",
+            "Leave the field out, or choose snapshots that agree with --snapshots.");
       }
     }
   }

@@ -186,6 +186,7 @@ public record SimulationSurvey(
         schemas.stream()
             .filter(each -> load.leavesOut(each.relation(), run))
             .forEach(leftOut::add));
+    FieldChoice.requireOneShape(schemas.stream().filter(each -> !leftOut.contains(each)).toList());
     FieldChoice choice = choice(stored);
     choice.requireMatches(
         after,
