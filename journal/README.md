@@ -198,6 +198,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a recovered cluster could read only the records on its leader's disk](bugs/recover-cannot-read-a-record.md) | fixed |
 | [a second `recover` took a data set back to a record from before the first](bugs/second-recover-rolls-back.md) | fixed |
 | [a load that had lost its client and a block held up every move](bugs/abandoned-load-holds-up-moves.md) | fixed |
+| [a node that was lost during a restore ended one leader after another](bugs/block-numbers-fill-the-heap.md) | fixed |
 | [a ceiling on quotas could not be taken back, and a lowered ceiling kept saves stale](bugs/ceilings-refuse-valid-work.md) | fixed |
 | [a table that is cut short under a query ends its node](bugs/unreadable-page-ends-a-node.md) | open; the log now names the disk |
 | [a node that could read none of its tables stayed up](bugs/unreadable-folder-goes-unnamed.md) | fixed |

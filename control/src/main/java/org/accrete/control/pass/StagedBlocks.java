@@ -1,8 +1,8 @@
 package org.accrete.control.pass;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -171,8 +171,8 @@ public final class StagedBlocks {
     }
     wanted.remove(table);
     if (!givenUp.isEmpty() || heldFirst < blocks.size()) {
-      BitSet prompt = new BitSet();
-      BitSet alive = new BitSet();
+      Set<Integer> prompt = HashSet.newHashSet(blocks.size());
+      Set<Integer> alive = new HashSet<>();
       for (HeldBlocks held : all) {
         if (!givenUp.contains(held.node())) {
           held.markIn(prompt);
@@ -182,8 +182,8 @@ public final class StagedBlocks {
       }
       Wanted now = wanted(table);
       for (Part block : blocks) {
-        if (!prompt.get(block.ordinal())) {
-          (alive.get(block.ordinal()) ? now.slow() : now.lost()).add(block.ordinal());
+        if (!prompt.contains(block.ordinal())) {
+          (alive.contains(block.ordinal()) ? now.slow() : now.lost()).add(block.ordinal());
         }
       }
     }

@@ -1,7 +1,7 @@
 package org.accrete.control.state;
 
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 
@@ -23,10 +23,10 @@ public record HeldBlocks(
     return new EntryKey(EntryKind.HELD_BLOCKS, table, node.address());
   }
 
-  /** Sets the ordinals of all its blocks. */
-  public void markIn(BitSet ordinals) {
-    blocks.forEach(ordinals::set);
-    remade.forEach(ordinals::set);
+  /** Adds the ordinals of all its blocks. They are sparse, and may be as large as any int. */
+  public void markIn(Set<Integer> ordinals) {
+    ordinals.addAll(blocks);
+    ordinals.addAll(remade);
   }
 
   @Override

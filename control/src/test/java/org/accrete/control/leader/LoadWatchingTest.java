@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -156,6 +158,23 @@ class LoadWatchingTest {
     assertInstanceOf(LeaderReply.Done.class, place(load, 7, rows));
     complain(Set.of(Members.id(0)), 4);
     assertInstanceOf(LeaderReply.BlockPlacement.class, place(load, 7, rows));
+  }
+
+  /** A load on the nodes spreads its blocks' numbers over all the ints. */
+  @Test
+  void askingAgainForABlockWithAHighNumberTakesLittleMemory() {
+    int block = 1 << 29;
+    cluster.clusters = false;
+    long load = cluster.beginStagedLoad("sky");
+    cluster.putBlock(load, block, 10);
+    var _ = cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
+    NodeId holder = cluster.state().all(HeldBlocks.class).getFirst().node();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    complain(Set.of(holder), 4);
+    long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+    assertInstanceOf(LeaderReply.BlockPlacement.class, place(load, block, 10));
+    assertTrue(bytes < block / Byte.SIZE, bytes + " bytes were allocated");
   }
 
   private LeaderReply place(long load, int block, long rows) {

@@ -47,7 +47,7 @@ final class MembershipFlaws {
           new Flaw(
               "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
               drill("FAULT_IN_A_CLUSTERED_LOAD"),
-              edit("StagedBlocks", "if (!prompt.get(block.ordinal())) {", "if (false) {")),
+              edit("StagedBlocks", "if (!prompt.contains(block.ordinal())) {", "if (false) {")),
           new Flaw(
               "OWNERS_CHANGE_WITHIN_AN_EPOCH",
               drill("DRAIN_UNDONE"),
