@@ -82,11 +82,10 @@ final class TaskDealer {
   boolean takesAway(NodeId node, TaskBoard board, PassStatus.Attempt status, long nowMillis) {
     int partition = status.task().partition();
     TaskBoard.Attempt attempt = board.attemptsOf(node).get(partition);
-    if (status.step() == Step.QUEUED) {
+    if (attempt != null && status.step() == Step.QUEUED) {
       boolean isTaken =
-          attempt != null
-              && liveAttempts(board, partition, nowMillis)
-                  .anyMatch(other -> other.dealtMillis > attempt.dealtMillis);
+          liveAttempts(board, partition, nowMillis)
+              .anyMatch(other -> other.dealtMillis > attempt.dealtMillis);
       if (isTaken && board.isLeftBehind(attempt, nowMillis)) {
         board.overtaken.add(node);
       }
