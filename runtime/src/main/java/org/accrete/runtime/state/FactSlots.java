@@ -1,6 +1,5 @@
 package org.accrete.runtime.state;
 
-import java.util.Arrays;
 import java.util.Optional;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
@@ -112,18 +111,6 @@ final class FactSlots implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       copy.add(moving[i]);
       slots.copy(slotOf(moving[i]), copy.slots, copy.slotOf(moving[i]));
-    }
-  }
-
-  /** About which segment has the key of this number. It is 0 for a number that is no key's. */
-  int stretchOf(int number) {
-    return segmentKeys == 0 || number >= keys ? 0 : number / segmentKeys;
-  }
-
-  void stretchesOf(int[] numbers, int count, long[] out) {
-    Arrays.fill(out, 0, count, 0);
-    for (int i = 0; segmentKeys > 0 && i < count; i++) {
-      out[i] = stretchOf(numbers[i]);
     }
   }
 

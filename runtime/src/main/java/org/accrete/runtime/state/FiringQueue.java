@@ -75,7 +75,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long wastedLately;
   private long queuedSinceSuperseded;
 
-  /** With no ranking, facts fire a segment of their index at a time, in no particular order. */
+  /** With no ranking, facts fire in no particular order. */
   FiringQueue(KeyedFacts facts, @Nullable LongUnaryOperator ranking, ScratchBuffers scratch) {
 
     this.facts = facts;
@@ -113,7 +113,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
         values[i] = facts.age(added[i]);
       }
     } else if (ranking == null) {
-      facts.slots().stretchesOf(added, count, values);
+      Arrays.fill(values, 0, count, 0);
     } else {
       for (int i = 0; i < count; i++) {
         values[i] = ranking.applyAsLong(values[i]);
@@ -194,8 +194,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     } else if (ranking == null || byAge) {
       return;
     }
-    queue.add(byAge ? facts.age(fact) : ranking == null ? rank(fact) : rank, fact);
-dropStaleEntries();
+    queue.add(byAge ? facts.age(fact) : rank, fact);
+    dropStaleEntries();
   }
 
   private void dropStaleEntries() {
@@ -569,7 +569,7 @@ dropStaleEntries();
   }
 
   private long rank(int fact) {
-    return ranking == null ? facts.slots().stretchOf(fact) : ranking.applyAsLong(facts.value(fact));
+    return ranking == null ? 0 : ranking.applyAsLong(facts.value(fact));
   }
 
   private long rankOf(long value) {
