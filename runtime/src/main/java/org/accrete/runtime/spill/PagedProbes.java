@@ -66,6 +66,7 @@ final class PagedProbes implements AutoCloseable {
   private final long indexRows;
   private final List<Segment> segments = new ArrayList<>();
   private long indexBytes;
+  private long ownIndexRows;
   private boolean isThin;
   private boolean isLocal;
 
@@ -92,7 +93,9 @@ final class PagedProbes implements AutoCloseable {
     long widestFrontier =
         indexRows / (pager.isReadingDisk() ? ROWS_PER_FACT : ROWS_PER_CACHED_FACT);
     // Turns are dear to begin and to end, so a frontier near the limit keeps what it has.
-    isThin = Math.max(0, circulatingRows) + unscannedRows() < widestFrontier / (isThin ? 1 : 2);
+    isThin =
+        Math.max(0, circulatingRows) + unscannedRows() + rowsInBacklogs()
+            < widestFrontier / (isThin ? 1 : 2);
     boolean fits = pager.canCache(workers * indexBytes);
     List<Segment> busy = fits && !pager.isUnderPressure() ? List.of() : busySegmentsThatFit();
     isLocal =
@@ -122,8 +125,15 @@ final class PagedProbes implements AutoCloseable {
         segments.get(place).runs.add(run);
         segments.get(place++).bytes += run.bytes();
         indexBytes += run.bytes();
+        ownIndexRows += run.rows();
       }
     }
+  }
+
+  /** Waves do not count these, so the other workers are taken to have their share too. */
+  private long rowsInBacklogs() {
+    long own = partitions.stream().mapToLong(each -> each.partition.backlogs().rowsToMerge()).sum();
+    return (long) ((double) own * indexRows / Math.max(1, ownIndexRows));
   }
 
   /** Credit keeps a scan's rows in transit few, but all of them could be. */

@@ -470,7 +470,7 @@ final class EpochEvaluation implements AutoCloseable {
             || awaitsTurn
             || spillScheduler.isFull()
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
-    long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores() + rowsToMerge();
+    long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores();
     return new EvaluationStatus(
         pending(), circulating, replay.redoneEpoch(), frontier, holdsBatches);
   }
@@ -491,11 +491,8 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** The facts that wait to be fired, and the rows that wait to be merged. */
   private long pending() {
-    return deltaScheduler.pending() + rowsToMerge();
-  }
-
-  private long rowsToMerge() {
-    return partitions.stream().mapToLong(partition -> partition.backlogs().rowsToMerge()).sum();
+    return deltaScheduler.pending()
+        + partitions.stream().mapToLong(partition -> partition.backlogs().rowsToMerge()).sum();
   }
 
   private void updateReplayProgress() {
