@@ -13,11 +13,15 @@ import org.accrete.core.table.Statistics.ColumnBounds;
  *
  * <p>Snapshots follow each other in some column, by whose bounds a query skips them, and a
  * recursion holds a few at a time. One segment in hash order would lose that. Segments whose bounds
- * tell nothing apart have no cap, since every probe would have to try each of them.
+ * tell nothing apart have no cap, since every probe would have to try each of them. For the same
+ * reason, only the bounds of its key count while a relation fits in memory.
  */
 record SegmentCap(long mostBytes, ToLongFunction<Table> bytes) {
   /** A recursion needs two segments at their border, and its state beside each. */
   private static final int MEMORY_PER_SEGMENT = 8;
+
+  /** A relation fits in memory if it would fill no more segments than this. */
+  private static final int SEGMENTS_THAT_FIT = MEMORY_PER_SEGMENT / 2;
 
   static SegmentCap ofMemory(long clusterBytes, ToLongFunction<Table> bytes) {
     return new SegmentCap(clusterBytes / MEMORY_PER_SEGMENT, bytes);
@@ -29,13 +33,14 @@ record SegmentCap(long mostBytes, ToLongFunction<Table> bytes) {
    */
   List<List<Table>> groups(List<Table> segments) {
     List<List<Table>> groups = new ArrayList<>();
+    boolean fits = segments.stream().mapToLong(bytes).sum() / SEGMENTS_THAT_FIT <= mostBytes;
     int first = 0;
     long sum = 0;
     for (int next = 0; next < segments.size(); next++) {
       long size = bytes.applyAsLong(segments.get(next));
       if (next > first
           && sum + size > mostBytes
-          && follows(segments.get(next).statistics(), segments.subList(first, next))) {
+          && follows(segments.get(next), segments.subList(first, next), fits)) {
         groups.add(segments.subList(first, next));
         first = next;
         sum = 0;
@@ -47,8 +52,10 @@ record SegmentCap(long mostBytes, ToLongFunction<Table> bytes) {
   }
 
   /** Whether, in some column, it lies wholly to one side of the middle of the earlier rows. */
-  private static boolean follows(Statistics next, List<Table> earlier) {
+  private static boolean follows(Table segment, List<Table> earlier, boolean onlyByKey) {
+    Statistics next = segment.statistics();
     return IntStream.range(0, next.bounds().size())
+        .filter(column -> !onlyByKey || segment.key().indexOf(column) == 0)
         .anyMatch(column -> {
           ColumnBounds all =
               earlier.stream()

@@ -29,20 +29,31 @@ class SegmentCapTest {
   }
 
   @Test
+  void boundsOutsideTheKeyCountOnlyBeyondHalfOfTheMemory() {
+    assertEquals(List.of(14), sizes(0, 14, at -> new ColumnBounds(at, at)));
+    assertEquals(List.of(3, 3, 3, 3, 3), sizes(0, 15, at -> new ColumnBounds(at, at)));
+  }
+
+  @Test
   void segmentsThatNoBoundsTellApartHaveNoCap() {
     assertEquals(List.of(8), sizes(8, at -> new ColumnBounds(at - 1000, at + 1000)));
     assertEquals(List.of(8), sizes(8, _ -> ColumnBounds.UNKNOWN));
   }
 
   private static List<Integer> sizes(int count, LongFunction<ColumnBounds> bounds) {
+    return sizes(1, count, bounds);
+  }
+
+  /** The second column has these bounds. */
+  private static List<Integer> sizes(int key, int count, LongFunction<ColumnBounds> bounds) {
     List<Table> segments =
         LongStream.range(0, count)
             .mapToObj(at ->
                 new Table(
                     at,
                     List.of(Type.NUMBER, Type.NUMBER),
-                    new Route.Hashed(List.of(0)),
-                    List.of(0),
+                    new Route.Hashed(List.of(key)),
+                    List.of(key),
                     new Statistics(
                         10,
                         0,
