@@ -44,6 +44,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [state beside the index](decisions/state-beside-the-index.md) | An array for each index key, unpacked columns in lent memory, and recovery by a sweep |
 | [passes in hash order](decisions/passes-in-hash-order.md) | What a deep recursion spends on eight machines, and relays among 200 nodes |
 | [rows by cell](decisions/rows-by-cell.md) | Reading an index beyond the page cache by pages, and why no view by cell was built |
+| [beyond memory](decisions/beyond-memory.md) | Capped segments, recursions that hold a segment at a time, and what each kind of work costs under a real limit |
 | [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait up to a minute after a loss |
 | [cheap hops](decisions/cheap-hops.md) | Holding a share of the frontier, in place of a budget of packets |
 | [dense ids](decisions/dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
@@ -772,7 +773,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | analysts can read each other's data | by design |
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/reference/limits.md#the-heap) | by design: the query fails alone |
-| [a deep recursion whose index exceeds the page cache all but stops](decisions/deep-graph.md#still-open) | only slow, by a factor of 40 |
+| [a deep recursion whose index exceeds the page cache all but stops](decisions/deep-graph.md#still-open) | only slow, by [a factor of 35](decisions/beyond-memory.md) if its ids are random |
 | [some shapes of rule](../docs/guide/fast-rules.md#shapes-that-stay-expensive), and [one-way labels on a long path](runs/sharing-runs.md), may not end in any useful time | only slow |
 | [a plan can drop a cut of a join, and derive it again](bugs/cuts-taken-for-a-restart.md) | only slow |
 | [one very slow machine sets everyone's pace](decisions/overload.md) | only slow |
