@@ -25,6 +25,8 @@ import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
 class RunListTest {
+  private static final int FIRST_BY_KEY_RANGE = 300;
+
   /** A partition of runs that share rows, or else of one long stream that filled several. */
   private static final class Sample {
     final RandomRows any;
@@ -46,7 +48,9 @@ class RunListTest {
       rows = any.merged(all, RowMerge.SET);
       runs =
           RunList.of(
-              seed % 4 == 0 ? fill(1 + rows.size() / 3) : seed % 4 == 1 ? byKeyRange() : files);
+              seed >= FIRST_BY_KEY_RANGE
+                  ? byKeyRange()
+                  : seed % 4 == 0 ? fill(1 + rows.size() / 3) : files);
     }
 
     /** Neighbours share some keys, and some rows. */
@@ -89,7 +93,7 @@ class RunListTest {
 
   @Test
   void eachKeyGivesItsDistinctRowsTogetherEvenIfTheJoinIsResumed() {
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < 400; seed++) {
       Sample sample = new Sample(seed);
       RandomRows any = sample.any;
       List<List<Long>> sought = new ArrayList<>(sample.rows);
@@ -169,7 +173,7 @@ class RunListTest {
 
   @Test
   void eachKeyHasOneOrdinalFromWhichItCanBeRead() {
-    for (int seed = 0; seed < 200; seed++) {
+    for (int seed = 0; seed < 400; seed++) {
       Sample sample = new Sample(seed);
       int[] ordinals = sample.any.find(sample.runs, sample.rows);
       assertEquals(
@@ -187,7 +191,7 @@ class RunListTest {
 
   @Test
   void aCursorDropsRepeatsOfWholeRowsThoughItReadsOnlySomeColumns() {
-    for (int seed = 0; seed < 300; seed++) {
+    for (int seed = 0; seed < 400; seed++) {
       Sample sample = new Sample(seed);
       RandomRows any = sample.any;
       List<Integer> columns = new ArrayList<>(any.schema.key());

@@ -58,6 +58,9 @@ final class InterpretedQuery {
   final Map<String, Long> observedRows = new HashMap<>();
   private long mostDerivedRows;
 
+  /** Whether a recursion that is given up may also start again in another order. */
+  boolean reorders = true;
+
   /** So many stages are given up, for hubs and observed sizes that are picked at random. */
   int replannings;
 
@@ -289,7 +292,7 @@ final class InterpretedQuery {
               ? TopologicalRecursion::observationOf
               : GatheredRecursion::observationOf;
       // A refresh is never planned again for these reasons. Some other attempts are left alone too.
-      if (saving.isEmpty() && replannings % 4 != 1) {
+      if (reorders && saving.isEmpty() && replannings % 4 != 1) {
         stage.stores().forEach(store -> observedRows.put(observation.apply(store.name()), 1L));
       }
       return;

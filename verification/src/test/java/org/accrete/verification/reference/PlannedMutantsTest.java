@@ -85,10 +85,18 @@ class PlannedMutantsTest {
       Example example = mutants.next();
       give(query, example, turn == 0, seed / ProgramPattern.values().length % 3 == 0);
       query.forget();
-      query.replannings = random.oneOf(0, 0, 2);
+      int replannings = random.oneOf(0, 0, 2);
+      query.replannings = replannings;
+      query.reorders = false;
       try {
         PlansAgreeTest.compare(
             example.expected(), query.run(example.program(), random.below(2)), query);
+        if (replannings > 0) {
+          query.forget();
+          query.replannings = replannings;
+          query.reorders = true;
+          PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+        }
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
       }

@@ -171,9 +171,10 @@ class PlansAgreeTest {
     example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
     try {
       Planner.explain(example.program(), query.context());
-      for (int run = 0; run < 3; run++) {
-        query.replannings = run * 2;
-        query.betweenStages = meddling(query, new Random(seed + run), run * 2);
+      for (int run = 0; run < 4; run++) {
+        query.reorders = run == 3;
+        query.replannings = query.reorders ? 2 + 2 * (int) (seed % 2) : run * 2;
+        query.betweenStages = meddling(query, new Random(seed + run), query.replannings);
         int losses = random.nextInt(3);
         compare(example.expected(), query.run(example.program(), losses), query);
         if (run == 0 && losses == 0) {
