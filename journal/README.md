@@ -170,6 +170,7 @@ started from. They are not in this repository, and figures from them are marked 
 | --- | --- |
 | [one machine](runs/performance-runs.md) | Earlier builds against each other, one thread, DuckDB and Spark |
 | [200 machines, with tasks](runs/200-machines-with-tasks.md) | The main job at full size after tasks, departures and moves: the table, a starved leader, and what stands in the way |
+| [200 machines, with less work](runs/200-machines-with-less-work.md) | The newest table at full size, a worse run beside it, and what stands in the way |
 | [loads on 64 machines](runs/loads-on-64-machines.md) | Loads as tasks beside `4719ff91` and the limit, and what is left |
 | [many machines](runs/scale-runs.md) | 200 machines and 1,000 nodes |
 | [sharing](runs/sharing-runs.md) | Hubs, little memory, forty analysts and lookups |

@@ -4,7 +4,7 @@
 
 **Why.** On 200 machines, [all that follows the flood took 176 s](../runs/200-machines-with-tasks.md): 14 to seal the cells, 54 for the best seeds, 38 mostly waiting, and 70 for the answer. The aim was 45.
 
-**That aim is missed.** [One run on 200 machines](#what-200-machines-showed) took 203 s, without the last two changes. We count about 140 s with them, which is not measured.
+**That aim is missed.** [One run on 200 machines](#what-200-machines-showed) took 203 s, without the last two changes. With them, [a later run](../runs/200-machines-with-less-work.md) took 115 s, on machines that were less uneven.
 
 ## The answer
 

@@ -47,7 +47,7 @@ To cancel the machines' noise, all nodes changed their setting every 6 s within 
 | from 60% busy, up to four times | 0.98 | 1.08 | 1,120; 45% |
 | from 40% busy, up to twice, holding 0.35 of a share | 1.08 | 1.08 | 1,190; 39% |
 
-So the pace gains the flood about a tenth, and its gain in shortest paths is within the noise. We chose 50% and twice.
+So the pace gains the flood about a tenth, and its gain in shortest paths is within the noise. We chose 50% and twice. Resting the busy node's own links too [gained nothing](../runs/200-machines-with-less-work.md#the-answer), in four turns of each setting.
 
 ## Wrong guesses
 
