@@ -57,6 +57,21 @@ We cannot say how much of the difference is the machines', and how much the late
 | the flood | About 13 s: 6 to name the loss, and 7.3 to recover. | 49 s |
 | lineage's counts | They took 5 s longer than in the warm run. | 6 s |
 
+## In turns with `4719ff91`
+
+On one quiet machine, three nodes of one thread with TLS took 180 million rows from seed 8311, with no loss. The builds took turns three times, and the new one was `d2bee90e`. Every run ended well.
+The host took processors away during the old build's first run. Only components had a stage of about 30 s.
+
+| seconds | `4719ff91` | `d2bee90e` |
+| --- | --- | --- |
+| realistic lineage | 22.9, 15.5, 15.2 | 14.5, 15.5, 15.2 |
+| shortest paths | 13.0, 10.8, 11.2 | 9.0, 9.8, 11.4 |
+| components | 31.4, 28.6, 30.5 | 24.1, 24.7, 26.0 |
+| loading the universe | 38.0, 20.3, 19.9 | 18.7, 18.3, 18.3 |
+| loading the forest, twice in each run | 14.1 to 34.1 | 19.3 to 24.4 |
+
+So on a few calm nodes only components, by a fifth, and the universe's load, by a tenth, gain more than the old build's range. The large gains are those of many uneven machines.
+
 ## What to do next
 
 1. Let any holder unite, scan and make a slow owner's parts of components, as tasks.
