@@ -14,6 +14,7 @@ import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
 import org.accrete.benchmarks.contention.ScenarioContext;
 import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
+import org.accrete.benchmarks.series.AnalystsCommand;
 import org.accrete.benchmarks.series.LimitsCommand;
 import org.accrete.benchmarks.series.MachineCommand;
 import org.accrete.benchmarks.series.ReportCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Mixin;
       LimitsCommand.class,
       MachineCommand.class,
       SeriesCommand.class,
+      AnalystsCommand.class,
       ReportCommand.class
     },
     description =

@@ -3,7 +3,6 @@ package org.accrete.benchmarks.contention;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -11,8 +10,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.accrete.client.Client;
 import org.accrete.client.api.ClusterStatus.Member;
@@ -22,20 +19,6 @@ import org.accrete.client.api.ClusterStatus.Member;
  * then beside heavy queries. Times are the client's, from submitting to having every row.
  */
 final class GalaxyScenario {
-  private static final List<String> PROGRAMS =
-      List.of(
-          "merger-tree",
-          "progenitors",
-          "main-branch",
-          "formation-time",
-          "mergers",
-          "infall",
-          "ex-situ");
-
-  /** The first asking of a program builds most of its indexes, and the second the rest. */
-  private static final int ROUNDS_TO_INDEX = 2;
-
-  private static final int ANALYSTS = 40;
 
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
@@ -66,8 +49,6 @@ final class GalaxyScenario {
 
   private final ScenarioContext context;
   private final Duration phase;
-  private final List<String> small = new ArrayList<>();
-  private final List<Client> analysts = new ArrayList<>();
 
   GalaxyScenario(ScenarioContext context) {
     this.context = context;
@@ -75,67 +56,61 @@ final class GalaxyScenario {
   }
 
   void run() throws IOException, InterruptedException {
-    GalaxyCatalogue catalogue =
-        new GalaxyCatalogue(Math.ceilDiv(context.rows(), GalaxyCatalogue.HALOES));
-    String dataset = context.load(catalogue.relations());
-    GalaxyQuestions questions = new GalaxyQuestions(catalogue, dataset);
+    context.testbed().awaitHealth();
+    GalaxyAnalysts analysts =
+        new GalaxyAnalysts(
+            context.client(), context::connect, context.rows(), context.testbed().terminal());
     CheckedQuery heavy =
         ShortestPathQueries.load(
             context, ShortestPathQueries.edges(Math.min(context.rows(), MOST_HEAVY_EDGES)));
     heavy.run(context.client());
     context.note("a heavy query alone", "%.1f s", heavy.run(context.client()).seconds());
-    for (int number = 0; number < ANALYSTS + HEAVY_QUERIES; number++) {
-      analysts.add(context.analyst(number));
-    }
-    for (String program : PROGRAMS) {
-      if (IntStream.rangeClosed(0, ROUNDS_TO_INDEX)
-          .anyMatch(_ -> questions.ask(analysts.getFirst(), program, questions.freshTree()))) {
-        small.add(program);
-      } else {
+    for (String program : GalaxyAnalysts.PROGRAMS) {
+      if (!analysts.programs().contains(program)) {
         context.note(program, "runs in stages every time, and is LEFT OUT of what follows");
       }
     }
-    oneAtATime(questions, "new nodes");
+    oneAtATime(analysts, "new nodes");
     if (context.includes("crowd")) {
-      crowd(questions, "warming up");
-      crowd(questions, "warm");
+      crowd(analysts, "warming up");
+      crowd(analysts, "warm");
     }
-    oneAtATime(questions, "warm");
+    oneAtATime(analysts, "warm");
     for (Trouble trouble : Trouble.values()) {
       if (context.includes(trouble.name().toLowerCase(Locale.ROOT))
           && (trouble == Trouble.NONE || context.losing())) {
-        besideHeavyQueries(questions, heavy, trouble);
+        besideHeavyQueries(analysts, heavy, trouble);
       }
     }
     context.testbed().awaitHealth();
-    context.note(
-        "answers that agree with stages", "%,d", questions.compareWithStages(context.client()));
-    List.of(dataset, heavy.dataset()).forEach(context.client()::drop);
+    context.note("answers that agree with stages", "%,d", analysts.checkAndDrop());
+    context.client().drop(heavy.dataset());
   }
 
-  private void oneAtATime(GalaxyQuestions questions, String setting) {
+  private void oneAtATime(GalaxyAnalysts analysts, String setting) {
     Map<String, List<Long>> nanos = new LinkedHashMap<>();
     long end = System.nanoTime() + phase.toNanos() / 2;
     do {
-      for (String program : small) {
+      for (String program : analysts.programs()) {
         long start = System.nanoTime();
-        questions.ask(analysts.getFirst(), program, questions.freshTree());
+        analysts.askAboutNew(0, program);
         nanos.computeIfAbsent(program, _ -> new ArrayList<>()).add(System.nanoTime() - start);
       }
     } while (System.nanoTime() < end);
-    nanos.forEach(
-        (program, times) -> context.note(program + ", " + setting, "%s", describe(times)));
+    nanos.forEach((program, times) ->
+        context.note(program + ", " + setting, "%s", GalaxyAnalysts.describe(times)));
   }
 
   /** Each analyst asks about a new galaxy as soon as the last answer has come. */
-  private void crowd(GalaxyQuestions questions, String setting) throws InterruptedException {
+  private void crowd(GalaxyAnalysts analysts, String setting) throws InterruptedException {
     Queue<Long> nanos = new ConcurrentLinkedQueue<>();
     long begin = System.nanoTime();
     List<Callable<Boolean>> people = new ArrayList<>();
-    for (Client analyst : analysts.subList(0, ANALYSTS)) {
+    for (int number = 0; number < GalaxyAnalysts.ANALYSTS; number++) {
+      int analyst = number;
       people.add(() -> {
         for (long start = begin; start - begin < phase.toNanos(); start = System.nanoTime()) {
-          questions.ask(analyst, anyProgram(), questions.freshTree());
+          analysts.askAboutNew(analyst, analysts.anyProgram());
           nanos.add(System.nanoTime() - start);
         }
         return true;
@@ -143,11 +118,15 @@ final class GalaxyScenario {
     }
     ScenarioContext.together(people);
     double perSecond = nanos.size() * 1e9 / (System.nanoTime() - begin);
-    context.note("forty analysts, " + setting, "%.1f a second; %s", perSecond, describe(nanos));
+    context.note(
+        "forty analysts, " + setting,
+        "%.1f a second; %s",
+        perSecond,
+        GalaxyAnalysts.describe(nanos));
   }
 
   /** Questions are due at a steady rate, and each is timed from when it was due. */
-  private void besideHeavyQueries(GalaxyQuestions questions, CheckedQuery heavy, Trouble trouble)
+  private void besideHeavyQueries(GalaxyAnalysts analysts, CheckedQuery heavy, Trouble trouble)
       throws IOException, InterruptedException {
     List<Member> members = context.testbed().awaitHealth();
     Member leader = members.stream().filter(Member::leader).findAny().orElseThrow();
@@ -163,20 +142,10 @@ final class GalaxyScenario {
     Queue<Double> heavySeconds = new ConcurrentLinkedQueue<>();
     long begin = System.nanoTime();
     long end = begin + Math.max(phase.toNanos(), (long) (lastStop * 1e9));
-    long gap = TimeUnit.SECONDS.toNanos(1) / STEADY_PER_SECOND;
     List<Callable<Boolean>> people = new ArrayList<>();
-    for (Client analyst : analysts.subList(0, ANALYSTS)) {
-      long first = begin + people.size() * gap;
-      people.add(() -> {
-        for (long due = first; due < end; due += ANALYSTS * gap) {
-          TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
-          questions.ask(analyst, anyProgram(), questions.popularTree());
-          nanos.add(System.nanoTime() - due);
-        }
-        return true;
-      });
-    }
-    for (Client analyst : analysts.subList(ANALYSTS, analysts.size())) {
+    people.add(() -> nanos.addAll(analysts.askSteadily(STEADY_PER_SECOND, due -> due < end)));
+    for (int number = 0; number < HEAVY_QUERIES; number++) {
+      Client analyst = context.analyst(GalaxyAnalysts.ANALYSTS + number);
       people.add(() -> {
         do {
           heavySeconds.add(heavy.run(analyst).seconds());
@@ -201,7 +170,7 @@ final class GalaxyScenario {
     context.note(
         "beside heavy queries" + trouble.title,
         "%s; heavy ones %.1f s",
-        describe(nanos),
+        GalaxyAnalysts.describe(nanos),
         heavySeconds.stream().mapToDouble(each -> each).average().orElseThrow());
   }
 
@@ -216,20 +185,5 @@ final class GalaxyScenario {
                       node, (2 * node + 1) * SILENT_SECONDS, (2 * node + 2) * SILENT_SECONDS))
               .toList();
     };
-  }
-
-  private String anyProgram() {
-    return small.get(ThreadLocalRandom.current().nextInt(small.size()));
-  }
-
-  private static String describe(Collection<Long> nanos) {
-    List<Double> millis = nanos.stream().map(each -> each / 1e6).sorted().toList();
-    return String.format(
-        Locale.ROOT,
-        "median %.0f ms, p99 %.0f, worst %.0f, of %d",
-        millis.get(millis.size() / 2),
-        millis.get(millis.size() * 99 / 100),
-        millis.getLast(),
-        millis.size());
   }
 }

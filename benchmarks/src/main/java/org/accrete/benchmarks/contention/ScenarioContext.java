@@ -45,7 +45,10 @@ public record ScenarioContext(
   }
 
   Client analyst(int number) throws IOException {
-    String token = client().token("analyst" + number, 1).token();
+    return connect(client().token("analyst" + number, 1).token());
+  }
+
+  Client connect(String token) throws IOException {
     return testbed
         .processes()
         .orElseThrow(() -> CommandFailure.badInput("this scenario needs a cluster on this machine"))

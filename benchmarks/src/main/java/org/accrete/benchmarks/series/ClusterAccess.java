@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.accrete.cli.command.ClusterLocation;
+import org.accrete.cli.local.ClusterFolder;
+import org.accrete.cli.local.UserHome;
 import org.accrete.client.Client;
 import org.accrete.client.HttpTransport;
 import org.accrete.server.security.Credentials;
@@ -25,16 +27,25 @@ final class ClusterAccess {
       description = "The folder that `accrete init` made. Default: as for `accrete`.")
   private @Nullable Path credentials;
 
+  /** As the operator, or as {@code accrete} would if no credentials are given. */
   Client connect() throws IOException {
+    return credentials == null
+        ? ClusterLocation.of(cluster).connect()
+        : connect(new Credentials(credentials).operatorToken());
+  }
+
+  Client connect(String token) throws IOException {
     ClusterLocation where = ClusterLocation.of(cluster);
-    if (credentials == null) {
-      return where.connect();
-    }
-    Credentials given = new Credentials(credentials);
+    Path folder =
+        credentials != null
+            ? credentials
+            : where.folder().map(ClusterFolder::credentials).orElseGet(UserHome::credentials);
     HttpTransport transport =
         new HttpTransport(
-            given.operatorToken(),
-            where.tls() ? Optional.of(Tls.forClient(given.certificate())) : Optional.empty());
+            token,
+            where.tls()
+                ? Optional.of(Tls.forClient(new Credentials(folder).certificate()))
+                : Optional.empty());
     return new Client(transport, where.addresses(), Client.DEFAULT_TIMEOUT);
   }
 }

@@ -121,10 +121,7 @@ public final class MachineCommand extends RecordingCommand {
 
     private Optional<Long> beganMillis() {
       try {
-        return client.queries().stream()
-            .filter(query -> query.program().equals(step.marker()))
-            .map(QueryStatus::submittedMillis)
-            .findFirst();
+        return step.findMarker(client).map(QueryStatus::submittedMillis);
       } catch (ClusterError notFormedYet) {
         return Optional.empty();
       }

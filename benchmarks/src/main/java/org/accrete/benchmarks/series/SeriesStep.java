@@ -5,6 +5,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.benchmarks.Workload;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.client.Client;
+import org.accrete.client.api.QueryStatus;
 
 /**
  * A load or a query, as in {@code load-deep-forest}, {@code deep-paths} or {@code deep-paths.lost}.
@@ -51,5 +53,10 @@ public record SeriesStep(String name, Workload workload, boolean isLoad) {
   /** The program name of the trivial query that the cluster lists while this step runs. */
   String marker() {
     return "step-" + name + ".dl";
+  }
+
+  /** That query, if this step is running. */
+  Optional<QueryStatus> findMarker(Client client) {
+    return client.queries().stream().filter(query -> query.program().equals(marker())).findFirst();
   }
 }

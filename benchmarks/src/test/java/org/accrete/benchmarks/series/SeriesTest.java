@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.accrete.benchmarks.Benchmark;
 import org.accrete.benchmarks.series.MachineLimits.Measure;
@@ -90,6 +91,34 @@ class SeriesTest {
       }
       stopped.destroyForcibly();
       machine.join();
+    }
+  }
+
+  @Test
+  void analystsAskUntilTheirStepEndsAndEveryAnswerIsChecked() throws IOException {
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      Client client = start(cluster);
+      ProgramText marker =
+          new ProgramText(SeriesStep.named("deep-paths.asked").marker(), StepRunner.MARKER);
+      String step =
+          client
+              .submit(new QuerySubmission("step", marker, null, null, null, null, null, null))
+              .id();
+      String[] words =
+          ("analysts --during deep-paths.asked --haloes 60k --alone 1 --rate 5" + access(cluster))
+              .split(" ");
+      CompletableFuture<Integer> analysts =
+          CompletableFuture.supplyAsync(() -> Benchmark.run(out, out, words));
+      while (!printed.toString(UTF_8).contains("Asking") && !analysts.isDone()) {
+        LockSupport.parkNanos(10_000_000);
+      }
+      client.forget(step);
+
+      assertEquals(0, analysts.join(), () -> printed.toString(UTF_8));
+      assertTrue(
+          printed.toString(UTF_8).matches("(?s).*Beside deep-paths.asked.*with stages: [1-9].*"),
+          () -> printed.toString(UTF_8));
+      assertEquals(List.of(), client.datasets());
     }
   }
 
