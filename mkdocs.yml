@@ -43,6 +43,7 @@ nav:
       - docs/operations/profiling.md
       - docs/operations/repair.md
       - docs/operations/backup.md
+      - docs/operations/upgrading.md
       - docs/operations/performance.md
       - docs/operations/scale.md
   - Reference:
@@ -54,6 +55,7 @@ nav:
       - docs/reference/glossary.md
   - Internals:
       - ARCHITECTURE.md
+      - docs/internals/mechanisms.md
       - docs/internals/optimiser.md
       - docs/internals/small-queries.md
       - docs/internals/storage-format.md

@@ -20,3 +20,11 @@ The times are seconds: the median, and the range. Every answer was exact.
 
 This compares all the changes between those commits, and not only those to recovery. Which of them sends the further bytes was not measured.
 Single stages were not timed, and only that of components probably lasted over 20 seconds. No pass was long enough to [begin its checkpoints early](../bugs/first-checkpoint-comes-late.md). Nothing was timed on separate machines.
+
+## The other costs of those fixes
+
+- A long ordering or aggregate writes its rows once more while it seals. In [one pair of runs](../bugs/long-seal-without-a-checkpoint.md), an ordering took 35% longer for that.
+- In simulation, a long load sent up to 41% more and wrote up to 30% more, for the checkpoints that loads then took.
+- In simulation, a query sends 3 to 64% more and writes 10 to 42% more, for earlier checkpoints and its answer's third copy. A long recursion adds 10 to 22% to that, since it sends its checkpoints twice.
+- In an old stage, the seal of components begins up to ten seconds later. A young stage waits up to 12 seconds for two holders that restart.
+- An append reads particles' ids to recognise its run, and a refresh sorts its ordered outputs whole. A rule with an aggregate inside an `if` may take twice as long.

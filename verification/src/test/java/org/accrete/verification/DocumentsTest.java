@@ -74,7 +74,11 @@ class DocumentsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ARCHITECTURE.md, [A-Z]\\w+", "verification/README.md, \\w+Test"})
+  @CsvSource({
+    "ARCHITECTURE.md, [A-Z]\\w+",
+    "docs/internals/mechanisms.md, [A-Z]\\w+",
+    "verification/README.md, \\w+Test"
+  })
   void theClassesThatAreNamedExist(String page, String className) throws IOException {
     Set<String> files;
     try (Stream<Path> modules = Files.list(ROOT)) {
