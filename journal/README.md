@@ -5,51 +5,88 @@ guesses. Figures are as measured when the decision was made, often on a busy mac
 [docs/operations/performance.md](../docs/operations/performance.md) has today's. *The design notes* are the study that this project
 started from. They are not in this repository, and figures from them are marked as not our own.
 
-| the engine | |
+An entry that is marked † has been overtaken, wholly or in part, and its first line links to the later one. [Bugs](#bugs) are listed last.
+
+| recursions | |
 | --- | --- |
-| [evaluation](decisions/evaluation.md) | No rounds, everything a stage, vectors in place of generated code |
-| [scheduling](decisions/scheduling.md) | What a worker fires next, and how queries share it |
+| [evaluation](decisions/evaluation.md) † | No rounds, everything a stage, vectors in place of generated code |
+| [scheduling](decisions/scheduling.md) † | What a worker fires next, and how queries share it |
 | [bounded waste](decisions/bounded-waste.md) | A limit on speculation, topological order for longest paths, and thin recursions on one worker |
-| [time profile](decisions/time-profile.md) | How each node records where its time goes, and what that costs |
-| [lookups](decisions/lookups.md) | What the commonest query costs |
-| [small queries](decisions/small-queries.md) | Answering a lookup in memory, from a cached plan |
-| [hubs](decisions/hubs.md) | Keys with millions of rows |
 | [termination](decisions/termination.md) | Counting waves, and their model in Spin |
-| [recovery](decisions/recovery.md) | Rewinding, measured against re-deriving and restarting; what an epoch costs an index build |
-| [hot loops](decisions/hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
-| [spilling](decisions/spilling.md) | The memory budget, and partitions that take turns beyond it |
-| [the flood](decisions/flood.md) | Components by growing cells along an index, and what eight machines showed |
-| [broadcast cells](decisions/broadcast-cells.md) | Labelling vertices where they lie, and when grouping them is still needed |
-| [large cells](decisions/large-cells.md) | Narrow floods, so that 200 machines can broadcast their cells, and a design for what is left |
-| [after the flood](decisions/answers-by-label.md) | Group an answer of components by label, and borrow the tables that every node reads |
-| [a flood's width](decisions/flood-width.md) | Narrowing as keys run out, a slow start, filtering contacts by a sample, and random directions |
-| [fewer misses](decisions/fewer-misses.md) | A table of keys in one cache line, slots by the vector, and what short memory still costs a flood |
-| [the cost of a fact](decisions/cost-of-a-fact.md) | Leaner probes gain a sixth, positions pay only on repeats, and bitmap frontiers lose |
-| [the deep graph](decisions/deep-graph.md) | Components by vertex elimination, and state as large as the input |
-| [index building](decisions/index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
-| [runs](decisions/runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
-| [spilling as runs](decisions/spilling-as-runs.md) | Stores that flush runs, and cheaper paging for the rest |
-| [arrangements](decisions/arrangements.md) | Collected rows as runs, which are also their checkpoint |
-| [uncopied tables](decisions/uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
-| [clustering](decisions/clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
-| [faster loads](decisions/faster-loads.md) | Sorting a load without temporary runs; its peak on disk; beside DuckDB |
-| [the edges of a load](decisions/edges-of-a-load.md) | Why a load cannot send less; uploads with one copy; files on each node; the start of a command |
-| [a load that meets no fault](decisions/undisturbed-loads.md) | Loads without checkpoints; what grows with the number of nodes; what a fault then costs |
-| [when to checkpoint](decisions/when-to-checkpoint.md) | By what the loss of a host would cost, and not by age alone |
-| [loads as indexes](decisions/loads-as-indexes.md) | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
-| [segments](decisions/segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |
-| [tags](decisions/tags.md) | Versions that share tables, through compaction and backups; replacing and dropping snapshots |
-| [table descriptors](decisions/table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
-| [first runs](decisions/first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
+| [hubs](decisions/hubs.md) | Keys with millions of rows |
 | [state beside the index](decisions/state-beside-the-index.md) | An array for each index key, unpacked columns in lent memory, and recovery by a sweep |
-| [passes in hash order](decisions/passes-in-hash-order.md) | What a deep recursion spends on eight machines, and relays among 200 nodes |
-| [rows by cell](decisions/rows-by-cell.md) | Reading an index beyond the page cache by pages, and why no view by cell was built |
-| [beyond memory](decisions/beyond-memory.md) | Capped segments, recursions that hold a segment at a time, and what each kind of work costs under a real limit |
-| [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait up to a minute after a loss |
-| [cheap hops](decisions/cheap-hops.md) | Holding a share of the frontier, in place of a budget of packets |
-| [dense ids](decisions/dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
+| [hot loops](decisions/hot-loops.md) † | Cache misses, the sent-cache, and what compilation costs a first query |
+| [the cost of a fact](decisions/cost-of-a-fact.md) | Leaner probes gain a sixth, positions pay only on repeats, and bitmap frontiers lose |
+| [fewer misses](decisions/fewer-misses.md) | A table of keys in one cache line, slots by the vector, and what short memory still costs a flood |
+| [passes in hash order](decisions/passes-in-hash-order.md) † | What a deep recursion spends on eight machines, and relays among 200 nodes |
+| [dense ids](decisions/dense-ids.md) † | Numbering vertices gains a quarter, and costs sixteen queries |
 | [compiled rules](decisions/compiled-rules.md) | A generated loop is no quicker than vectors |
 | [sorted batches](decisions/sorted-batches.md) | Sorting a batch saves no bytes |
+
+| the exchange | |
+| --- | --- |
+| [routing](decisions/routing.md) † | Direct links or two hops |
+| [cheap hops](decisions/cheap-hops.md) † | Holding a share of the frontier, in place of a budget of packets |
+| [departures](decisions/departures.md) † | Holding rows at the node, for half of its share, and going round a slow relay |
+| [gathering at relays](decisions/gathering-at-relays.md) | Fewer packets for floods and slow receivers, and packed checkpoints, on 200 machines |
+| [resumed links](decisions/resumed-links.md) | Numbered frames and receipts, so that a broken connection costs no epoch |
+
+| loads and passes | |
+| --- | --- |
+| [loads as tasks](decisions/loads-as-tasks.md) † | Why a load needs no credit, epochs or checkpoints |
+| [stages as tasks](decisions/stages-as-tasks.md) † | Why a large stage without recursion runs as a load does, and when it does not |
+| [middling stages](decisions/middling-stages.md) | Pulling by machine, packing and adding partial counts, two stages fewer for lineage, and a fair query for DuckDB |
+| [staging and last copies](decisions/staging-and-last-copies.md) † | Why staging left machines idle, and when a stand-in is worth its bytes |
+| [loads on 200 machines](decisions/loads-on-200-machines.md) | What the leader, the page cache and the slowest machine cost a load |
+| [loads as indexes](decisions/loads-as-indexes.md) † | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
+| [clustering](decisions/clustering.md) † | A table that is its own index, with blocks staged once; an index with one copy lost to it |
+| [faster loads](decisions/faster-loads.md) † | Sorting a load without temporary runs; its peak on disk; beside DuckDB |
+| [the edges of a load](decisions/edges-of-a-load.md) † | Why a load cannot send less; uploads with one copy; files on each node; the start of a command |
+| [a load that meets no fault](decisions/undisturbed-loads.md) † | Loads without checkpoints; what grows with the number of nodes; what a fault then costs |
+| [arrangements](decisions/arrangements.md) † | Collected rows as runs, which are also their checkpoint |
+| [index building](decisions/index-building.md) † | Packed runs, sorted as they arrive, and what a first query still pays |
+| [first runs](decisions/first-runs.md) † | Bytes and packets are the cost on real machines; recomputing an index build; appends |
+
+| components | |
+| --- | --- |
+| [the flood](decisions/flood.md) † | Components by growing cells along an index, and what eight machines showed |
+| [a flood's width](decisions/flood-width.md) † | Narrowing as keys run out, a slow start, filtering contacts by a sample, and random directions |
+| [broadcast cells](decisions/broadcast-cells.md) † | Labelling vertices where they lie, and when grouping them is still needed |
+| [large cells](decisions/large-cells.md) † | Narrow floods, so that 200 machines can broadcast their cells, and a design for what is left |
+| [after the flood](decisions/answers-by-label.md) | Group an answer of components by label, and borrow the tables that every node reads |
+| [the deep graph](decisions/deep-graph.md) † | Components by vertex elimination, and state as large as the input |
+| [components](decisions/components.md) † | Uniting links where they lie, in place of propagating labels |
+
+| faults and slow machines | |
+| --- | --- |
+| [recovery](decisions/recovery.md) † | Rewinding, measured against re-deriving and restarting; what an epoch costs an index build |
+| [when to checkpoint](decisions/when-to-checkpoint.md) † | By what the loss of a host would cost, and not by age alone |
+| [uncopied tables](decisions/uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
+| [the cost of a loss](decisions/cost-of-a-loss.md) † | A timeline of lineage with a machine lost; sent slices are kept, and repair waits between stages |
+| [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
+| [failure detection](decisions/failure-detection.md) † | Noticing a lost node without blaming a healthy one |
+| [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
+| [sick nodes](decisions/sick-nodes.md) † | Finding slow and hung processors, disks and links by speed tests |
+| [moves by backlog](decisions/moves-by-backlog.md) | Moving partitions from slow machines in mid-stage, and draining first |
+| [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait up to a minute after a loss |
+| [overload](decisions/overload.md) | Where one core goes when the load is too much and nodes keep crashing |
+
+| storage and memory | |
+| --- | --- |
+| [runs](decisions/runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
+| [storage](decisions/storage.md) † | Keeping every part on two hosts |
+| [checksums](decisions/checksums.md) † | Verifying what each query reads, block by block |
+| [three copies](decisions/three-copies.md) † | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [stand-ins](decisions/stand-ins.md) † | How copies go round slow machines, and what each step gains |
+| [segments](decisions/segments.md) † | Appends share immutable tables; when they are merged; conversion of older formats |
+| [tags](decisions/tags.md) | Versions that share tables, through compaction and backups; replacing and dropping snapshots |
+| [table descriptors](decisions/table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
+| [disk space](decisions/disk-space.md) | Evicting indexes, queueing queries, and full disks without handovers |
+| [the pool](decisions/pool.md) | One tree of reservations, what `--memory` did not count, and eight heavy queries at once |
+| [spilling](decisions/spilling.md) † | The memory budget, and partitions that take turns beyond it |
+| [spilling as runs](decisions/spilling-as-runs.md) | Stores that flush runs, and cheaper paging for the rest |
+| [rows by cell](decisions/rows-by-cell.md) † | Reading an index beyond the page cache by pages, and why no view by cell was built |
+| [beyond memory](decisions/beyond-memory.md) | Capped segments, recursions that hold a segment at a time, and what each kind of work costs under a real limit |
 
 | the language | |
 | --- | --- |
@@ -58,81 +95,67 @@ started from. They are not in this repository, and figures from them are marked 
 | [sums and merged rows](decisions/sums-and-merged-rows.md) | A sum takes every row, and a question says when it has merged rows |
 | [sums along trees](decisions/sums-along-trees.md) | Aggregates and negation inside a recursion count each group down, with no rounds |
 | [iteration by steps](decisions/iteration-by-steps.md) | Each step of a rising counter is a program of its own, and sums are added in 128 bits |
+| [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [composition](decisions/composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
 | [why](decisions/why.md) | Derivations by rewriting the source program, and the values and closures that need another search |
-| [planner](decisions/planner.md) | One stage at a time, join orders, and which indexes to keep |
-| [components](decisions/components.md) | Uniting links where they lie, in place of propagating labels |
+
+| plans | |
+| --- | --- |
+| [planner](decisions/planner.md) † | One stage at a time, join orders, and which indexes to keep |
 | [optimiser](decisions/optimiser.md) | Pure passes, errors that no plan can hide, cyclic joins, replanning, what each pass and policy gains, and the spellings that still cost |
-| [plans-without-cliffs](decisions/plans-without-cliffs.md) | Range joins, closures and helpers; planning a join again; and why DuckDB is still faster |
-| [lineage](decisions/lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
-| [counting in slices](decisions/counting-in-slices.md) | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
-| [the cost of a loss](decisions/cost-of-a-loss.md) | A timeline of lineage with a machine lost; sent slices are kept, and repair waits between stages |
-| [realistic lineage](decisions/realistic-lineage.md) | Its profile, the cliffs of wide and appended universes, and a hash table that read across cache lines |
+| [plans without cliffs](decisions/plans-without-cliffs.md) † | Range joins, closures and helpers; planning a join again; and why DuckDB is still faster |
+| [aggregates and top-k](decisions/aggregates-and-top-k.md) | Best rows held by senders, sums beside their groups, merge joins and kept plans |
+| [the library, stage by stage](decisions/library-stage-by-stage.md) | What a table and a row cost, and eight mended plans |
+| [lineage](decisions/lineage.md) † | A particle's rows together, counts kept whole, and what a hop costs |
+| [counting in slices](decisions/counting-in-slices.md) † | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
+| [realistic lineage](decisions/realistic-lineage.md) † | Its profile, the cliffs of wide and appended universes, and a hash table that read across cache lines |
+| [small queries](decisions/small-queries.md) | Answering a lookup in memory, from a cached plan |
+| [lookups](decisions/lookups.md) † | What the commonest query costs |
+| [lookups round silent nodes](decisions/lookups-round-silent-nodes.md) | Placing, writing and reading small answers without waiting for an eviction |
+| [refresh](decisions/refresh.md) † | Deleting and rederiving; tombstones; what is kept; why stages, not rows, set its cost |
+| [refresh follows the snapshot](decisions/refresh-follows-the-snapshot.md) | Incremental checks, skipping segments, fewer stages, and when a refresh gives up |
 
 | the cluster | |
 | --- | --- |
 | [control plane](decisions/control-plane.md) | A leader that decides, and a log that only orders |
-| [coordinators](decisions/coordinators.md) | Quick elections, and disks that go back in time |
+| [coordinators](decisions/coordinators.md) † | Quick elections, and disks that go back in time |
 | [replacing coordinators](decisions/replacing-coordinators.md) | A worker takes a lost coordinator's place, and nodes find it |
-| [cluster identity](decisions/cluster-identity.md) | Empty, old and foreign folders; a schema for the log |
-| [init and recover](decisions/init-and-recover.md) | Only an operator makes a cluster, and each has a secret of its own |
-| [moves](decisions/moves.md) | The same folders at new addresses, and never two clusters of one identity |
-| [Slurm jobs](decisions/slurm-jobs.md) | An agent on each machine, so that the job needs none of them |
 | [growing coordinators](decisions/growing-coordinators.md) | Three on three hosts and five on five, spread over racks; why they must also shrink |
-| [failure detection](decisions/failure-detection.md) | Noticing a lost node without blaming a healthy one |
-| [resumed links](decisions/resumed-links.md) | Numbered frames and receipts, so that a broken connection costs no epoch |
-| [lookups round silent nodes](decisions/lookups-round-silent-nodes.md) | Placing, writing and reading small answers without waiting for an eviction |
-| [moves by backlog](decisions/moves-by-backlog.md) | Moving partitions from slow machines in mid-stage, and draining first |
-| [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
-| [sick nodes](decisions/sick-nodes.md) | Finding slow and hung processors, disks and links by speed tests |
+| [cluster identity](decisions/cluster-identity.md) † | Empty, old and foreign folders; a schema for the log |
+| [init and recover](decisions/init-and-recover.md) | Only an operator makes a cluster, and each has a secret of its own |
+| [new addresses](decisions/moves.md) | The same folders at new addresses, and never two clusters of one identity |
+| [Slurm jobs](decisions/slurm-jobs.md) | An agent on each machine, so that the job needs none of them |
 | [the status without a quorum](decisions/status-without-a-quorum.md) | Naming missing nodes and lost data promptly |
-| [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
-| [placement](decisions/placement.md) | How many partitions, and where their backups go |
-| [three-copies](decisions/three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
-| [middling stages](decisions/middling-stages.md) | Pulling by machine, packing and adding partial counts, two stages fewer for lineage, and a fair query for DuckDB |
-| [stages as tasks](decisions/stages-as-tasks.md) | Why a large stage without recursion runs as a load does, and when it does not |
-| [loads as tasks](decisions/loads-as-tasks.md) | Why a load needs no credit, epochs or checkpoints |
-| [departures](decisions/departures.md) | Holding rows at the node, for half of its share, and going round a slow relay |
-| [gathering at relays](decisions/gathering-at-relays.md) | Fewer packets for floods and slow receivers, and packed checkpoints, on 200 machines |
-| [stand-ins](decisions/stand-ins.md) | How copies go round slow machines, and what each step gains |
-| [staging and last copies](decisions/staging-and-last-copies.md) | Why staging left machines idle, and when a stand-in is worth its bytes |
-| [loads on 200 machines](decisions/loads-on-200-machines.md) | What the leader, the page cache and the slowest machine cost a load |
-| [second-reading-of-copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
-| [storage](decisions/storage.md) | Keeping every part on two hosts |
-| [checksums](decisions/checksums.md) | Verifying what each query reads, block by block |
-| [disk space](decisions/disk-space.md) | Evicting indexes, queueing queries, and full disks without handovers |
+| [placement](decisions/placement.md) † | How many partitions, and where their backups go |
 | [repartitioning](decisions/repartitioning.md) | A number of partitions that follows the cluster's size |
-| [routing](decisions/routing.md) | Direct links or two hops |
 | [one port](decisions/one-port.md) | Peers, consensus and HTTP at one address, and TLS |
-| [the pool](decisions/pool.md) | One tree of reservations, what `--memory` did not count, and eight heavy queries at once |
-| [overload](decisions/overload.md) | Where one core goes when the load is too much and nodes keep crashing |
+| [limits](decisions/limits.md) † | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
 | [scale](decisions/scale.md) | What broke on many machines |
+
+| files and simulations | |
+| --- | --- |
+| [formats](decisions/formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
+| [ordinary files](decisions/ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
+| [files as saved](decisions/files-as-saved.md) | Line ends, encodings, headers, masks and short files: what is read and what is refused |
+| [copies of the input](decisions/copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
+| [raw output](decisions/raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
+| [the record of a simulation](decisions/simulation-record.md) | A data set records its run, and the leader refuses an append from another |
+| [fields in some snapshots](decisions/partial-fields.md) | A run gains fields later and loads without particles, and one particle is a small query |
+| [missing snapshots](decisions/missing-snapshots.md) | The library steps through the snapshots that were loaded, and keeps its cached counts |
+| [catalogue assumptions](decisions/catalogue-assumptions.md) | Hosts of hosts, links to nothing, and what else the library checks of a catalogue |
+| [whole-box programs](decisions/whole-box-programs.md) | Friends-of-friends by clumps, and a plan that made merger rates quadratic |
 
 | for users | |
 | --- | --- |
 | [versions](decisions/versions.md) | Why a change that destroys something names a version, and what that replaced |
 | [recipes](decisions/recipes.md) | How saved relations are found to be stale |
-| [refresh](decisions/refresh.md) | Deleting and rederiving; tombstones; what is kept; why stages, not rows, set its cost |
-| [refresh follows the snapshot](decisions/refresh-follows-the-snapshot.md) | Incremental checks, skipping segments, fewer stages, and when a refresh gives up |
 | [client](decisions/client.md) | Riding out a silent node, and starting quickly |
-| [release](decisions/release.md) | An archive that needs nothing installed, and backups as Parquet |
-| [runs on eight machines](runs/eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |
-| [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) | Loads, components and losses at the density of the main job, and beyond it |
-| [the performance of 0.1.0](runs/performance-of-0.1.md) | What that release published for 8 and 200 machines, 1,000 nodes and DuckDB |
-| [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
-| [where the time goes at `4719ff91`](runs/where-the-time-goes-at-4719ff91.md) | The main job on 200 machines beside the hardware's limit: its phases, and what the machines waited for |
-| [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
-| [aggregates and top-k](decisions/aggregates-and-top-k.md) | Best rows held by senders, sums beside their groups, merge joins and kept plans |
-| [the library, stage by stage](decisions/library-stage-by-stage.md), and [beside DuckDB](runs/library-beside-duckdb.md) | What a table and a row cost, eight mended plans, and the aims that are still missed |
-| [ordinary files](decisions/ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
-| [formats](decisions/formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
-| [files as saved](decisions/files-as-saved.md) | Line ends, encodings, headers, masks and short files: what is read and what is refused |
-| [catalogue assumptions](decisions/catalogue-assumptions.md) | Hosts of hosts, links to nothing, and what else the library checks of a catalogue |
-| [copies of the input](decisions/copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
-| [limits](decisions/limits.md) | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
 | [notebook and console](decisions/notebook-and-console.md) | Rows as blocks, and signing in with no token in the link |
 | [Python questions](decisions/python-questions.md) | Filters, fields and branches with no Datalog; batches and Arrow |
-| [whole-box programs](decisions/whole-box-programs.md) | Friends-of-friends by clumps, and a plan that made merger rates quadratic |
+| [time profile](decisions/time-profile.md) | How each node records where its time goes, and what that costs |
+| [visible loads](decisions/visible-loads.md) | Who knows a load's progress, where its times are kept, and why watching must not keep it alive |
+| [counting resources](decisions/counting-resources.md) | Network, disk, processor and hops for each stage and load, and the test that holds them |
+| [release](decisions/release.md) | An archive that needs nothing installed, and backups as Parquet |
 
 | checking | |
 | --- | --- |
@@ -141,39 +164,46 @@ started from. They are not in this repository, and figures from them are marked 
 | [simulated costs](decisions/simulated-costs.md) | A model of rented machines, and its table for 200 of them beside the real one |
 | [drills](decisions/drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [transcripts](decisions/transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
-| [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
-| [the tests' time](decisions/test-time.md) | One queue for all tests, priorities, hangs, and a faster planner for long rules |
 | [strict checks](decisions/strict-checks.md) | Taking back every easing of a test, and mending what then failed |
-| [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
-| [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
-| [check of 0.2](runs/check-of-0.2.md), and [the verdicts before it](runs/verdicts-before-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
-| [sick nodes in 0.2](runs/sick-nodes-in-0.2.md) | Three runs of each sickness, of a lost rack and of a move, on eight nodes |
-| [check of the safe defaults](runs/check-of-the-safe-defaults.md) | Identities, versions and three copies under faults, and whether the changed tests are as strict |
-| [outside checks](runs/outside-checks.md), [and on one machine](runs/checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
+| [the tests' time](decisions/test-time.md) | One queue for all tests, priorities, hangs, and a faster planner for long rules |
 | [workloads](decisions/workloads.md) | Synthetic data, and the opponents that run on it |
-| [visible loads](decisions/visible-loads.md) | Who knows a load's progress, where its times are kept, and why watching must not keep it alive |
-| [counting resources](decisions/counting-resources.md) | Network, disk, processor and hops for each stage and load, and the test that holds them |
 | [realistic workloads](decisions/realistic-workloads.md) | A universe with a real run's statistics, a graph with many routes, and the baseline on them |
-| [raw output](decisions/raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
-| [the record of a simulation](decisions/simulation-record.md) | A data set records its run, and the leader refuses an append from another |
-| [fields in some snapshots](decisions/partial-fields.md) | A run gains fields later and loads without particles, and one particle is a small query |
-| [missing snapshots](decisions/missing-snapshots.md) | The library steps through the snapshots that were loaded, and keeps its cached counts |
 
-| the code | |
+| the code and its documents | |
 | --- | --- |
+| [one of each](decisions/one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [renaming](decisions/renaming.md) | Old and new names; earlier entries use the old ones |
-| [a newcomer's reading](runs/newcomer.md) | Recovery explained, a pass added and the guides followed, from the repository alone |
 | [libraries](decisions/libraries.md) | What comes from a library, and why the rest is written by hand |
 | [a short manual](decisions/short-manual.md) | What the documents keep, and [the thresholds](runs/thresholds-in-0.2.md) that they no longer give |
+| [a newcomer's reading](runs/newcomer.md) | Recovery explained, a pass added and the guides followed, from the repository alone |
 
-| records of runs | |
+| timed runs, newest first | |
 | --- | --- |
-| [one machine](runs/performance-runs.md) | Earlier builds against each other, one thread, DuckDB and Spark |
-| [200 machines, with tasks](runs/200-machines-with-tasks.md) | The main job at full size after tasks, departures and moves: the table, a starved leader, and what stands in the way |
-| [200 machines, with less work](runs/200-machines-with-less-work.md) | The newest table at full size, a worse run beside it, and what stands in the way |
-| [loads on 64 machines](runs/loads-on-64-machines.md) | Loads as tasks beside `4719ff91` and the limit, and what is left |
-| [many machines](runs/scale-runs.md) | 200 machines and 1,000 nodes |
-| [sharing](runs/sharing-runs.md) | Hubs, little memory, forty analysts and lookups |
+| [release 0.3 on machines](runs/release-0.3-on-machines.md) | The final runs of the main job on 200 machines and 1,000 nodes |
+| [200 machines, with less work](runs/200-machines-with-less-work.md) † | The table at full size, a worse run beside it, and what stands in the way |
+| [200 machines, with tasks](runs/200-machines-with-tasks.md) † | The main job at full size after tasks, departures and moves: the table, a starved leader, and what stands in the way |
+| [loads on 64 machines](runs/loads-on-64-machines.md) † | Loads as tasks beside `4719ff91` and the limit, and what is left |
+| [where the time goes at `4719ff91`](runs/where-the-time-goes-at-4719ff91.md) † | The main job on 200 machines beside the hardware's limit: its phases, and what the machines waited for |
+| [the library beside DuckDB](runs/library-beside-duckdb.md) | Every program's time, and the aims that are missed |
+| [sick nodes in 0.2](runs/sick-nodes-in-0.2.md) † | Three runs of each sickness, of a lost rack and of a move, on eight nodes |
+| [release 0.2 on machines](runs/release-0.2-on-machines.md) † | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
+| [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) † | Loads, components and losses at the density of the main job, and beyond it |
+| [runs on eight machines](runs/eight-machines-with-runs.md) † | The run format and the new plans at the density of the main job |
+| [the performance of 0.1.0](runs/performance-of-0.1.md) † | What that release published for 8 and 200 machines, 1,000 nodes and DuckDB |
+| [many machines, before 0.1](runs/scale-runs.md) † | 200 machines and 1,000 nodes |
+| [one machine, before 0.1](runs/performance-runs.md) † | Earlier builds against each other, one thread, DuckDB and Spark |
+| [sharing](runs/sharing-runs.md) † | Hubs, little memory, forty analysts and lookups |
+
+| checks of the promises, newest first | |
+| --- | --- |
+| [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
+| [the check of 0.2](runs/check-of-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
+| [check of the safe defaults](runs/check-of-the-safe-defaults.md) † | Identities, versions and three copies under faults, and whether the changed tests are as strict |
+| [a second reading of copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
+| [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
+| [the verdicts before 0.2](runs/verdicts-before-0.2.md) † | Each promise in its long wording, with its evidence |
+| [checks on one machine](runs/checks-on-one-machine.md) † | Early checks on one machine, and the bugs that they found |
+| [outside checks](runs/outside-checks.md) † | Early checks on real machines, and the bugs that they found |
 
 ## Bugs
 

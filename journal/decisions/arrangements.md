@@ -1,5 +1,7 @@
 # Collecting rows as runs
 
+**Overtaken in part.** [Loads](loads-as-tasks.md) and [large stages without recursion](stages-as-tasks.md) now run as tasks, so only the other stages collect rows in this way.
+
 ## The problem
 An index build, the clustering of a load and most rules without recursion do one thing: they scatter rows, and each partition collects its own.
 At `d8849938` the collected rows stayed in memory, and spilled when that was full. A stage of over 20 seconds sent each row three times: in the exchange, in

@@ -1,5 +1,7 @@
 # Labelling vertices where they lie
 
+**Overtaken in part.** [Cells are now larger](large-cells.md), so 200 machines broadcast them too, and [the answer is grouped by label](answers-by-label.md).
+
 ## The problem
 
 [The flood](flood.md) took 173 s for 1.2 billion edges on 8 machines, of which grouping the vertices by cell took 59 and the answer 29. The aim was 75 s with a machine lost.

@@ -1,6 +1,6 @@
 # Few packets for each hop
 
-[A later entry](departures.md) replaces the wait of 2 ms, and the flush at every wave.
+**Overtaken in part.** [Departures](departures.md) replace the wait of 2 ms, and the flush at every wave.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Checksums
 
+**Overtaken in part.** [The format of runs](runs.md) checks lines of 64 bytes, in place of these blocks.
+
 **Outcome.** A query verifies every read of a table, in blocks of 128 bytes, and remembers nothing. The first design, with blocks of
 4 KiB, could still give a wrong answer; [the second](#verifying-every-read) replaced it.
 

@@ -1,5 +1,7 @@
 # Wrong folders, and a schema for the log
 
+**Overtaken in part.** [Only an operator now makes a cluster](init-and-recover.md), and `recover` replaces the repairs by hand.
+
 Two defects were reported against `0106c5a` (not our own measurements). Three coordinators started on empty folders made a
 new cluster, and after a dozen queries the workers had deleted their data as unknown to it. And an upgrade crashed every
 coordinator, because the log's schema was whatever the Java records declared.

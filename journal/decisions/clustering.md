@@ -1,5 +1,7 @@
 # Clustering a table as it is loaded
 
+**Overtaken.** [Every load is now its own index](loads-as-indexes.md), and [tasks](loads-as-tasks.md) have replaced the query that clustered it.
+
 ## The problem
 [First runs](first-runs.md) with a machine lost were to be twice as fast as at `0106c5a`, and were 1.3 times as fast. On 8 virtual machines
 of 2 cores with 1.2 billion rows, the index was 51 to 55 s of each: of lineage's 109, of 90 on the deep forest, and of 82 on the power-law graph.

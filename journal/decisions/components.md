@@ -1,6 +1,6 @@
 # Components
 
-The forests below have since been replaced by [vertex elimination](deep-graph.md#components-by-vertex-elimination), and that by [a flood](flood.md).
+**Overtaken.** The forests below were replaced by [vertex elimination](deep-graph.md#components-by-vertex-elimination), and that by [a flood](flood.md).
 
 ## The problem
 Passing the least label along links joins every link at least once each way, takes as many hops as

@@ -1,5 +1,7 @@
 # Coordinators: a quick election, and disks that go back in time
 
+**Overtaken in part.** A lost coordinator is now [replaced](replacing-coordinators.md), and [five hosts have five](growing-coordinators.md).
+
 The coordinators are an Apache Ratis group. Two things were needed that Ratis does not give: losing the
 leader is on the path of the headline number, and a coordinator may come back with an old or empty disk.
 All figures are from one shared 32-core machine over loopback, much of the time at a load of 30 to 70.

@@ -1,5 +1,7 @@
 # What a lost machine costs lineage
 
+**Overtaken in part.** On a large cluster, these counts now [run as tasks](stages-as-tasks.md), and a loss repeats only the lost ones.
+
 ## The problem
 
 On 8 machines of 2 cores and 1.2 billion rows, lineage took 29.6 s at `684b5c23`, and 53.9 s with a worker stopped at 12 s. Other machines gave 46 s against 76 and 84.

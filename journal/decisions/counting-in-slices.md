@@ -1,5 +1,7 @@
 # Counting in slices
 
+**Overtaken in part.** Large counts now [run as tasks](stages-as-tasks.md), and [lineage has two stages fewer](middling-stages.md).
+
 ## The problem
 
 Lineage counts the particles that each pair of haloes shares. Every joined row was sent to its pair's partition, kept there, and counted when it was sealed. At 1.2 billion rows on 8 machines that took

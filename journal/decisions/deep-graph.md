@@ -1,5 +1,7 @@
 # The deep graph: state as large as the input
 
+**Overtaken in part.** [A flood](flood.md) now finds the components of a large graph, and vertex elimination only ends it.
+
 **Problem.** The institute's graph is 900 snapshots deep and has about as many vertices as edges. At its density, 150 million
 edges on each machine of 2 cores, 8 GB and 24 GB of disk, components filled the disks after 240 s, and `height` had 58% of its
 rows after 600 s (not our own figures). Unless it says otherwise, every figure below is one run on 8 such virtual machines, with

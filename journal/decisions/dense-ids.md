@@ -1,5 +1,7 @@
 # Dense ids against hashing sparse ones
 
+**Overtaken in part.** [Positions were tried again](cost-of-a-fact.md) on a later engine, and again not kept.
+
 The one thread that Accrete is compared with is given ids from 0 to n. Real ids are sparse, and the engine hashes
 them in three places: the sent-cache, routing, and the store. What would numbering them be worth?
 

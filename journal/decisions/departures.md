@@ -1,5 +1,7 @@
 # When rows leave a node
 
+**Overtaken in part.** [Relays now gather more rows](gathering-at-relays.md), checkpoints are packed, and a slow receiver asks for fewer packets.
+
 ## The question for real machines
 
 On 200 machines, shortest paths sent 820,000 packets from each, where one on each link for each layer would be 25,000. A packet costs 0.2 ms there, and next to nothing on loopback.

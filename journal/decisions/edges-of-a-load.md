@@ -1,5 +1,7 @@
 # The edges of a load
 
+**Overtaken in part.** [Loads are now sorted by tasks](loads-as-tasks.md).
+
 **Outcome.** The aim was to bring a large load back to the time of the old plain one, and it was missed: a load on the nodes is no faster.
 Its bytes cannot be compressed, and no part of its profile is large. An upload now sends a third less and writes a quarter less, and a tiny `run` takes little over half as long.
 

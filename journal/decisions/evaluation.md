@@ -1,5 +1,7 @@
 # How rules are evaluated
 
+**Overtaken in part.** [A load](loads-as-tasks.md) is no longer a stage, and [large stages without recursion](stages-as-tasks.md) no longer use the exchange.
+
 The engine must run any rule shape with no global rounds, stay small enough to reason about through a
 crash, and not lose to one good thread.
 

@@ -1,5 +1,7 @@
 # Noticing a lost node
 
+**Overtaken in part.** A silent node is now [waited for](remedies-that-cost-less.md) during a query, and a broken link is [resumed](resumed-links.md).
+
 A loss costs the time to notice it plus the time to redo its work. On real processes the second part
 turned out to be 0.15 to 0.5 s, so for a silent loss the detector is most of the number. A wrong
 eviction costs an epoch and some copying, and never an answer.

@@ -1,5 +1,7 @@
 # Faster loads
 
+**Overtaken.** [Loads are now sorted by tasks](loads-as-tasks.md).
+
 **Outcome.** The aim was to halve a load, and it was missed. A large load now writes a third less and has no temporary runs, and on eight machines it takes a tenth to a third less time.
 What remains is mostly three transfers of every row, at the pace of the slowest machine.
 

@@ -1,5 +1,7 @@
 # First runs at the institute's density
 
+**Overtaken.** [A loaded table is now its own index](loads-as-indexes.md), and [departures](departures.md) decide when rows are sent.
+
 ## The problem
 Analysts mostly ask new questions, so they wait for first runs. The aim was to halve those, with a machine lost, at 150
 million rows a machine. **It was missed at first, and was then met by [clustering a table as it is loaded](clustering.md).**

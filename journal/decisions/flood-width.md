@@ -1,5 +1,7 @@
 # How wide a flood is, and what becomes of its contacts
 
+**Overtaken in part.** A large flood now [narrows with the root of its keys](large-cells.md).
+
 ## The problem
 
 [The flood](flood.md) kept a 256th of the keys pending from start to end. Three things followed.

@@ -1,5 +1,7 @@
 # Components by a flood
 
+**Overtaken in part.** [Its width now varies](flood-width.md), its cells are [broadcast](broadcast-cells.md), and a large flood [grows larger ones](large-cells.md).
+
 ## The problem
 
 [Vertex elimination in slices](deep-graph.md#components-by-vertex-elimination) cost 2,690 ns and 109 to 174 bytes on the network for each edge of the deep forest. On 8 machines of 2 cores, 1.2 billion edges took 541 s,

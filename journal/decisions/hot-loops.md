@@ -1,5 +1,7 @@
 # Where the engine's time went
 
+**Overtaken in part.** Tables have [another format](runs.md), and [a later entry](cost-of-a-fact.md) measures what a fact now costs.
+
 Shortest paths on 64 million power-law edges, two nodes of four threads on one otherwise idle 8-core
 virtual machine, files in memory, sampled with async-profiler. Old and new ran on two such machines at the
 same moment, and they differ by perhaps 20% from minute to minute, so small differences here mean nothing.

@@ -1,5 +1,7 @@
 # Building an index
 
+**Overtaken.** Indexes are now [runs](runs.md), which are [collected on disk](arrangements.md) or [made by tasks](stages-as-tasks.md).
+
 An analyst's first query on new data spends most of its time building indexes: shortest paths on 268 million
 edges took 10 s at first and 2 s afterwards. We set out to halve that. **The build's own work fell by about 45% on one
 processor and 25% on another, and a fresh cluster's first query by 10 to 35%.** So the aim was missed.

@@ -32,7 +32,7 @@ The reference evaluator knows no step's number. It applies the rules as written 
 
 ## Measurements
 
-One node with 3 threads, on 3 cores of a machine whose load was 20 to 50 on 32. The graph has a power law, 30 million edges and 1.2 million vertices. Builds and DuckDB took turns, though not in a sandbox.
+One node with 3 threads, on 3 cores of a machine whose load was 20 to 50 on 32. The graph has a power law, 30 million edges and 1.2 million vertices. Builds and DuckDB took turns, though not on an idle machine.
 DuckDB held the edges in memory, and ran one join and one grouping for each step. Its sums are not exact, and agree with ours to 13 digits. Each time includes the degrees.
 
 | ten steps of PageRank | seconds |

@@ -1,5 +1,7 @@
 # Keeping one analyst from stopping the others
 
+**Overtaken in part.** The counters of memory are now [one tree of reservations](pool.md).
+
 A review at `0106c5a` found six ways for one user to stop everyone. We reproduced them, and some twenty relatives,
 on three local nodes of 1,200 MiB and two threads, on a busy machine. While the hostile analyst worked, another
 submitted a tiny query. Each figure is from one or two runs. [docs/reference/limits.md](../../docs/reference/limits.md) has today's limits.

@@ -1,6 +1,6 @@
 # Lineage
 
-The rewrites named here have since become [the passes of the logical optimiser](optimiser.md).
+**Overtaken.** These rewrites became [passes of the optimiser](optimiser.md), and the counts are [made in slices](counting-in-slices.md).
 
 ## The problem
 On 268 million rows `rules/lineage.dl` took 37 s at first and 12 s with everything kept, against DuckDB's 8.8 s

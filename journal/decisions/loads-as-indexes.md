@@ -1,5 +1,7 @@
 # Every loaded relation is its own index
 
+**Overtaken in part.** [Tasks](loads-as-tasks.md) have replaced the index stage. The choice of a layout stands.
+
 ## The problem
 A plain load stored blocks as they came, and the first query repartitioned them: 40 to 65% of a first run, and a second set of copies on the disks.
 [Clustering](clustering.md) avoided that, but only on request, only for a first load, and not after a restore or a change in the number of partitions.

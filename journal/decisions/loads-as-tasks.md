@@ -1,5 +1,7 @@
 # Loads as tasks
 
+**Overtaken in part.** [Staging](staging-and-last-copies.md), [the dealing of tasks and the copies](loads-on-200-machines.md) have since been tuned.
+
 **Decision.** A load is clustered by a *pass*: one task for each partition, which any of its holders may run, and which pulls its rows from the blocks where they lie. It uses no credit, waves,
 epochs, checkpoints or rewinds. The clustering query that it replaces is gone from loads and from drops of snapshots.
 

@@ -1,5 +1,7 @@
 # A small answer is one file
 
+**Overtaken in part.** Most lookups now run as [small queries](small-queries.md), with no stages.
+
 A lookup that walks a tree of 1,000 haloes took 30 ms on an idle cluster, and over 200 ms for the slowest 1% at the peak.
 [Making heavy queries rest](scheduling.md#lookups-beside-heavy-queries) had done what it could: six analysts alone were
 nearly as slow. So we went after the lookup's own cost.

@@ -1,5 +1,7 @@
 # Placing partitions
 
+**Overtaken in part.** There are now [three copies, in racks](three-copies.md), and [backlogs choose the moves](moves-by-backlog.md) in place of learnt speeds.
+
 A stage ends when its busiest worker does. So what matters about a placement is the most partitions that
 any worker has, before a loss and after it.
 

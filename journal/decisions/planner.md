@@ -1,6 +1,6 @@
 # The planner
 
-The rewrites named here have since become [the passes of the logical optimiser](optimiser.md).
+**Overtaken in part.** The rewrites named here have become [the passes of the logical optimiser](optimiser.md).
 
 ## The problem
 Join orders and exchanges must follow the data, but the size of a derived relation is unknown until

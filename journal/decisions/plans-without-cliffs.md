@@ -1,5 +1,7 @@
 # Plans without cliffs
 
+**Overtaken in part.** [The library was timed beside DuckDB again](../runs/library-beside-duckdb.md), after further tuning.
+
 **Result.** Seven slow spellings are now rewritten, and five of them are within twice a version tuned by hand. **The aims beside DuckDB
 were missed by far.** The library runs at 0.43 times DuckDB's speed, where the aim was 2, and analysts' programs at 0.21, where it was 1.5.
 

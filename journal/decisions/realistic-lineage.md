@@ -1,5 +1,7 @@
 # Lineage on the realistic universe
 
+**Overtaken in part.** Large counts now [run as tasks](stages-as-tasks.md), and [lineage has two stages fewer](middling-stages.md).
+
 ## The problem
 
 [Counting in slices](counting-in-slices.md) made realistic lineage under 3 times as fast as `d8849938`, where 6 times was wanted. **On one machine that target is still missed.**

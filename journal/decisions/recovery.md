@@ -1,5 +1,7 @@
 # Recovering from a lost machine
 
+**Overtaken in part.** [Large stages without recursion](stages-as-tasks.md) now repeat tasks, [planned moves](moves-by-backlog.md) rewind nothing, and [many stages take no checkpoints](when-to-checkpoint.md).
+
 A query must resume, and not restart, at a cost that does not grow with its age. The design that we started
 with says how: stamp each fired fact with a generation, stream changes to a follower, and after any fault
 fire again whatever was stamped after the least generation that every partition covers.

@@ -1,5 +1,7 @@
 # Refreshing saved relations, and views that follow appends
 
+**Overtaken in part.** [A later entry](refresh-follows-the-snapshot.md) takes fewer stages, and changes when a refresh runs afresh.
+
 ## The problem
 One snapshot of 900 changes about 0.2% of the rows, and every saved result and cached view was made again. The aim was 5% of a first run, with unchanged rows left where they are.
 Appends are not monotone for the library: the last snapshot's haloes lose their descendant -1, and merging trees change their labels.

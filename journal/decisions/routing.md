@@ -1,5 +1,7 @@
 # Direct links or two hops
 
+**Overtaken in part.** [Departures](departures.md) now decide when rows are sent, [relays gather more](gathering-at-relays.md), and a broken link is [resumed](resumed-links.md).
+
 **Problem.** Facts go from every node to every other. With direct links that is N - 1 connections out of each node
 and as many in, each with a trickle. On 197 machines a node sent 160,000 packets for one shortest-paths query, of under
 a kilobyte each, and the kernel and the tunnels took five times as long over them as the worker took over the facts.

@@ -1,5 +1,7 @@
 # An index beyond the page cache, and rows stored by cell
 
+**Overtaken in part.** A recursion can now also [hold a few segments at a time](beyond-memory.md).
+
 **Outcome.** A thin frontier now reads single pages of such an index. The aim was four times the time in memory, and **it is missed by far: about 45 times.** A view by cell was tried as a prototype, and not built.
 
 ## The roofline

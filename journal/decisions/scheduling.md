@@ -1,5 +1,7 @@
 # Merge, fire the best first, and wait for no round
 
+**Overtaken in part.** [A later entry](bounded-waste.md) bounds the waste, and builds the topological order that this one left out.
+
 Without rounds a worker may fire a value that is about to improve, and everything that follows from it
 is then done twice. We built the alternatives into this engine to see what each defence is worth. They
 are in commit `de64317`, behind `ACCRETE_NODE_JAVA_OPTIONS=-Daccrete.variant=NAME`, and the next commit

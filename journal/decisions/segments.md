@@ -1,5 +1,7 @@
 # Segments, compaction and conversion
 
+**Overtaken in part.** Large segments are now [capped](beyond-memory.md), and those that refreshes follow are [merged only in tiers](refresh-follows-the-snapshot.md).
+
 ## The problem
 Each append was a table of its own. Plans had a pipeline for each, the catalogue grew without end, and a clustered relation needed a special index of its appended rows.
 

@@ -1,5 +1,7 @@
 # Sick nodes
 
+**Overtaken in part.** Slow processors now [keep their work for longer](remedies-that-cost-less.md), and [backlogs](moves-by-backlog.md) move partitions from a node that is only slow.
+
 A node that answered heartbeats was always taken to be well. One worker whose syncs hung stalled a query of 5 seconds for 13 minutes, and one at a tenth of
 its speed made a query 8 to 14 times as long. `StutterDetector` caught only pauses of over 375 ms, after 9 seconds of them.
 

@@ -1,5 +1,7 @@
 # Memory, and what happens past the budget
 
+**Overtaken in part.** Many stores now [flush runs](spilling-as-runs.md), and the budget is [a tree of reservations](pool.md).
+
 **Problem.** `--memory` must bound a node, derived state may be larger than that, and the engine's tables are probed at
 random and rebuilt as they double. On our virtual machines a page fault is the dearest part of allocating.
 

@@ -1,5 +1,7 @@
 # Stages as tasks
 
+**Overtaken in part.** [A later entry](middling-stages.md) packs the runs, adds up counts as they come, and deals small tasks together.
+
 **Decision.** A stage without recursion that scans at least 2^27 rows runs as [a load does](loads-as-tasks.md), on the same dealer, sources and makers. On eight nodes or fewer it must scan 32 times as many. It uses no credit, waves, relays, checkpoints, epochs or rewinds.
 
 **Why.** On 200 machines, lineage's counts took 180 s and sent 2.25 GB from each, and regrouping a flood's vertices took 334 s. Every sender went at the pace of the slowest receiver, and most rows travelled through a relay and again in a checkpoint.

@@ -1,5 +1,7 @@
 # Staging, and the last copies
 
+**Overtaken in part.** [A later entry](loads-on-200-machines.md) changes the batches, and how a copy goes home.
+
 ## The problem
 [On 64 machines](../runs/loads-on-64-machines.md), staging took 48 s with a quarter of the processors idle, the load sent 55 bytes a row where three transfers are 49.5, and its last part went home 98 s after the acknowledgement.
 The causes below were read from that run's samples and from profiles on one machine. **None of the remedies had run on more than one machine when this was written.**

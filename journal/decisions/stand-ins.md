@@ -1,5 +1,7 @@
 # Copies do not wait for the slowest
 
+**Overtaken in part.** Two later entries change [when a stand-in is chosen](staging-and-last-copies.md), and [how its copy goes home](loads-on-200-machines.md).
+
 ## The problem
 On 200 machines, most copied an answer for 4 s, and all then waited 15 s for the slowest. The third copy began only after that, and had a tail of its own. Lineage waited 41 s for it.
 At any time about twelve machines got under half of their processor time, and the slowest a quarter. The aim is 1.5 times the bytes' time, from the fixpoint to the last copy.

@@ -1,5 +1,7 @@
 # Keeping parts on two hosts
 
+**Overtaken in part.** Data sets and answers now have [three copies](three-copies.md), and [a slow holder gets a stand-in](stand-ins.md).
+
 **Problem.** Loads, indexes, sealed strata, snapshots and results must all be on two hosts, while followers change, frames
 are lost, and disks come back old, empty or corrupt. Every stage ends by sealing, so a tiny part must be quick too.
 

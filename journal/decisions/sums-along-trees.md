@@ -38,7 +38,7 @@ It shares with the engine the choice of keys, and so the definition of a cycle.
 ## Measurements
 
 One node with 3 threads and 8 GB, on 3 cores of a busy 32-core machine, so times vary by a tenth. Ids are random, and 8% of the links go to a few busy descendants. Each time is a repeat, with the index by descendant built.
-The index takes 1.4 to 2.7 s for 20 million haloes, for either query. The first sum after a node starts takes 12 to 13 s. These were not timed by alternating commits in a sandbox.
+The index takes 1.4 to 2.7 s for 20 million haloes, for either query. The first sum after a node starts takes 12 to 13 s. These were not timed in turns on an idle machine.
 
 | 20 million haloes, 100 deep | subtree masses, s | shortest paths beside it, s |
 | --- | --- | --- |

@@ -3,6 +3,9 @@
 `bin/test` took 2,598 s on 32 cores at `4719ff91`, and one run that hung said nothing about where. The aim was 20 minutes, with no test, seed or limit
 removed or eased. All figures below are single runs on six cores of a busy 32-core machine, unless they say otherwise.
 
+**Outcome.** On 32 cores, the whole CI took 1,653 s for `02188100`, and 1,174 s for `517bf4b4`, which has 5,227 tests. Each is a single run, and only the second meets the aim.
+The second machine may have been faster, so we do not know how much of the difference is ours.
+
 ## Where the time went
 
 Maven ran the modules in turn, and five classes at a time in no useful order. `CyclicDefinitionsTest` ran alone for the last seven minutes. `FaultRunTest` then ran alone too.
@@ -15,7 +18,7 @@ Maven ran the modules in turn, and five classes at a time in no useful order. `C
 | the tests of all other modules | 1,700 | measured |
 
 I concluded that the suite needs 15 to 19 minutes of 32 busy cores, which was wrong. Whole runs of `4890e88f` took 27 to 30 minutes, and 44,000 to 46,000 processor seconds.
-That is 23 minutes of 32 busy cores, so **no schedule meets the aim**. [What those runs showed](#what-whole-runs-showed) is below.
+That is 23 minutes of 32 busy cores, so **no schedule could meet the aim there**. [What those runs showed](#what-whole-runs-showed) is below.
 
 ## The schedule
 
@@ -54,7 +57,7 @@ With and without these changes, 120 random seeds gave the same counters and the 
 
 ## What whole runs showed
 
-`.ci/test-costs.tsv` has the times of a whole run of `4890e88f`, except that `OperatorTest` and `UsualQuotaTest` are estimates. The changes below were not timed in a whole run.
+`.ci/test-costs.tsv` has the times of a whole run of `4890e88f`, except that `OperatorTest` and `UsualQuotaTest` are estimates. The changes below were not timed one by one.
 
 | fault of the schedule | remedy |
 | --- | --- |

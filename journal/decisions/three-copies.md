@@ -1,5 +1,7 @@
 # Three copies of what cannot be computed again
 
+**Overtaken in part.** The third copy now [comes before the acknowledgement](../bugs/unread-rot.md), and [a slow holder gets a stand-in](stand-ins.md).
+
 ## The problem
 Every table had two copies, with its partition's owner and backup. Three things showed that this was too few for input.
 

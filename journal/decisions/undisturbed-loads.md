@@ -1,6 +1,6 @@
 # A load that meets no fault
 
-**Undone.** Loads [take checkpoints again](../bugs/long-load-without-checkpoints.md), and have the usual buffers, frames and waves. Only the last three changes under "What was built" remain.
+**Overtaken.** Loads [took checkpoints again](../bugs/long-load-without-checkpoints.md), and then [became tasks](loads-as-tasks.md), which need none. The undoing kept only the last three changes under "What was built".
 
 **Outcome at the time.** A load that is long enough to have been checkpointed now sends and writes 11 to 29% less in simulation. A shorter one gains a few per cent of processor time and no time on eight nodes, where one case got slower, and a tenth among 56.
 So the aim of a load as fast as the old plain one is still missed, and so are both targets for Parquet. The price is that a long load's first fault costs more than it did.

@@ -1,5 +1,7 @@
 # When a stage begins to checkpoint
 
+**Overtaken in part.** [Loads](loads-as-tasks.md) and [large stages without recursion](stages-as-tasks.md) now run as tasks, which take no checkpoints.
+
 ## The problem
 A stage that could be recomputed began checkpoints at the age of 20 s, and a deep recursion at 22 to 45. On [eight machines](../runs/eight-machines-with-runs.md) nearly every large stage passes that.
 Lineage's counts took 26 s, so they paid for checkpoints that protected six seconds. A load wrote its runs on two hosts, and merged them on both.

@@ -1,5 +1,7 @@
 # The main job on 200 machines, with less work for each row
 
+**Overtaken.** [The runs of release 0.3](release-0.3-on-machines.md) are newer.
+
 ## The question
 
 Where does the main job's time go at full size, now that a row costs less, relays gather the flood, and coordinators hold no rows? Does a busy node also gain by resting its own links?

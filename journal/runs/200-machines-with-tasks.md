@@ -1,4 +1,7 @@
 
+
+**Overtaken.** [The next table](200-machines-with-less-work.md) is of a later build.
+
 ## The answer
 
 **The main job takes 3.7 to 9.5 times the limit, where it took 10 to 19. No target of twice the limit is met.** Every answer was exact.

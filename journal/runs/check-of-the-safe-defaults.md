@@ -1,5 +1,7 @@
 # Checking identities, versions and three copies from outside
 
+**Overtaken.** [The check of 0.2](check-of-0.2.md) is later.
+
 `init` and `recover`, coordinators that grow, versions, and three copies in racks all arrived together. Someone who wrote none of them made this check.
 No answer was wrong, and no acknowledged data was lost, in 160 faults and 2,918 queries. It found [one new bug](../bugs/drain-waits-for-a-long-stage.md).
 [The list](verdicts-before-0.2.md) has each promise's verdict.

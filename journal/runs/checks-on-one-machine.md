@@ -1,5 +1,7 @@
 # Checks from outside, on one machine
 
+**Overtaken.** [The check of 0.2](check-of-0.2.md) is later.
+
 [verification/README.md](../../verification/README.md) describes `bin/fault-run`. The *history* runs were made with a second checker, in Python, which is not part of this repository.
 Every node was a process of its own. The first four runs had three cores each, which builds and simulations used too, so all times are those of starved processors. No run was repeated.
 

@@ -1,5 +1,7 @@
 # Checks on real machines: earlier runs, and the bugs that they found
 
+**Overtaken.** [The check of 0.2](check-of-0.2.md) and [its runs on machines](release-0.2-on-machines.md) are later.
+
 [verification/README.md](../../verification/README.md) describes the check. Classes have their names of the time; see [renaming](../decisions/renaming.md).
 
 ## The run on `265a047c`

@@ -1,5 +1,7 @@
 # The performance of release 0.1.0
 
+**Overtaken.** [The runs of release 0.2](release-0.2-on-machines.md) repeated the main job.
+
 These timings are of release 0.1.0 and the builds before it. [The fixes since](cost-of-the-fixes.md) cost small first runs about a quarter,
 loads about a third, and a query that spills most of its state a factor of five. They have not been timed on separate machines.
 

@@ -1,5 +1,7 @@
 # Runs on one machine
 
+**Overtaken.** [The runs of release 0.1](performance-of-0.1.md) and [the library beside DuckDB](library-beside-duckdb.md) are newer.
+
 The full record of these runs, on the builds named. [docs/operations/performance.md](../../docs/operations/performance.md) has today's figures.
 
 **The main number is 1.34 seconds on 64 million rows**, against the baseline's 3.93: the geometric mean of

@@ -1,5 +1,7 @@
 # A record of clients under 167 faults
 
+**Overtaken.** [The next record](record-of-abf34d95.md) is of a later build.
+
 **No fault led to a loss or a wrong answer. Five bugs that need no fault broke ten promises.** A tester, a model that wrote none of the code, ran `5ef20a8a` on real processes.
 It compared whole answers and relations with models of its own. No query reported more than 30 lost seconds, but that figure was not measured from outside.
 

@@ -1,5 +1,7 @@
 # A record of clients under about 170 faults
 
+**Overtaken.** [The next record](record-after-the-fixes.md) is of a later build.
+
 **No answer was wrong, and no acknowledged load was lost in 28 power cuts. Six bugs, two of them losses, broke eleven promises.** A tester, a model that wrote none of the code, ran `abf34d95` on real processes that shared five cores.
 [The testers' page](testers-of-abf34d95.md) has the bugs.
 

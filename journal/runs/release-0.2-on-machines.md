@@ -1,5 +1,7 @@
 # Release 0.2 on separate machines
 
+**Overtaken in part.** [The runs of release 0.3](release-0.3-on-machines.md) are newer for 200 machines.
+
 **The questions.** One machine has neither the disk for these sizes, nor the costs of bytes and hops.
 
 1. Does lineage over 500 million rows a machine survive the loss of one machine in six, and what does a row then cost?

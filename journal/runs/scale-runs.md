@@ -1,5 +1,7 @@
 # Runs on 200 machines and 1,000 nodes
 
+**Overtaken.** [The runs of release 0.2](release-0.2-on-machines.md) repeated these sizes.
+
 The full record of these runs, on the builds named. [docs/operations/scale.md](../../docs/operations/scale.md) has the current summary.
 
 Every query below that completed had the digest of a direct single-machine program. The journal tells

@@ -1,5 +1,7 @@
 # Runs with skew, little memory and many users
 
+**Overtaken in part.** Lookups are now [small queries](../decisions/small-queries.md), and heavy queries share [one pool of memory](../decisions/pool.md).
+
 The full record of these runs, with the engine as it then was. [docs/operations/sharing.md](../../docs/operations/sharing.md) has the current summary.
 
 Every figure is from a run whose answer was checked. Unless a section says otherwise, they were taken on one 32-core machine that others

@@ -1,5 +1,7 @@
 # Sick nodes, a lost rack and a move in 0.2
 
+**Overtaken in part.** Slow processors now [keep their work for longer](../decisions/remedies-that-cost-less.md).
+
 [The table of sick nodes](../decisions/sick-nodes.md#figures) had not been run since the detector of slow links changed in `8652e486` and `684b5c23`. Someone who wrote none of the engine ran it again, on four times the rows.
 **Every answer was exact, and 27 of the 30 runs met their limits. All three runs with pauses of 9 ms missed, and that node was never called sick.**
 

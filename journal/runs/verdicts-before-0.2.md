@@ -1,5 +1,7 @@
 # The promises and their evidence, before the check of 0.2
 
+**Overtaken.** [The check of 0.2](check-of-0.2.md) is later.
+
 This is [the list of promises](../../verification/promise-list.md) in its long wording, with the evidence for each verdict as it stood at `1c0a78ae`. The results of the two
 checks that it rested on follow it. [The check of 0.2](check-of-0.2.md) came later.
 

@@ -1,5 +1,7 @@
 # Where the time goes on 200 machines, at `4719ff91`
 
+**Overtaken in part.** Its limits still apply, but [the next table](200-machines-with-tasks.md) is of a later design.
+
 **The main job took 10 to 19 times the hardware's limit, and the machines mostly waited.** Evaluation has no global rounds, but trouble on any one machine
 stopped all 200, and some machine was always in trouble. Every answer was exact.
 
