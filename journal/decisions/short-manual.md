@@ -26,3 +26,8 @@ A threshold that nobody can set, or observe, went to [a list in this journal](..
   an index in `explain` or `views` that is no longer built, so the changelog gained a row.
 - With numpy and pytest but no pandas, one Python test still failed, since it called `preview`. It now reads the rows without pandas.
 - Error messages name sections of the manual, and nothing checked them. `DocumentsTest` now does.
+
+**For release 0.3.0,** the changelog had grown back to 6,500 words, and the architecture to 2,600. Two thirds of the changelog told users what to run again, load again or change.
+That went to [one page](../../docs/operations/upgrading.md), ordered by the release that a reader has. The list of 0.2.1's other fixes became six lines, since [each bug has an entry](../README.md#bugs).
+The architecture now has only the two ways of running work, and their recovery. Its table of further mechanisms became [a page for looking things up](../../docs/internals/mechanisms.md).
+So the architecture names 19 classes where it named 43 at `4719ff91`, but **the engine has more mechanisms than it had then,** and not fewer.
