@@ -26,6 +26,8 @@ public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
   /** Blocks are no longer than a partition is likely to fill. */
   private static final int KEYS_PER_NUMBER_OF_A_BLOCK = 64;
 
+  private static final int SCOUT_BITS = 3;
+
   /** For an index of about so many keys. */
   public static FloodSize of(double keys, int partitions, int keysPerFirstCentre) {
     int bits = Math.getExponent(keys / partitions / KEYS_PER_NUMBER_OF_A_BLOCK);
@@ -52,6 +54,27 @@ public record FloodSize(int partitions, int keysPerFirstCentre, int blockBits) {
             : SHORT_RANGES * range + serial;
     long block = (number >> blockBits) * partitions + partition;
     return Relabelling.FIRST_CELL + (block << blockBits) + (number & ((1 << blockBits) - 1));
+  }
+
+  /**
+   * How many cells each partition begins before all others, to see how far those get by themselves.
+   * A small flood has none, since that takes some hops.
+   */
+  public int scouts() {
+    return blockBits == MOST_BLOCK_BITS ? 1 << SCOUT_BITS : 0;
+  }
+
+  /** The cell's place among the scouts of all partitions, or -1 if it is none. */
+  public int scoutOf(long cell) {
+    long block = (cell - Relabelling.FIRST_CELL) >>> blockBits;
+    int inBlock = (int) (cell - Relabelling.FIRST_CELL) & ((1 << blockBits) - 1);
+    return inBlock < scouts() && block < partitions ? (int) block << SCOUT_BITS | inBlock : -1;
+  }
+
+  /** The inverse of {@link #scoutOf}. */
+  public long cellOfScout(int scout) {
+    long block = scout >> SCOUT_BITS;
+    return Relabelling.FIRST_CELL + (block << blockBits) + (scout & ((1 << SCOUT_BITS) - 1));
   }
 
   /** The partition that has the cell's centre. */

@@ -56,13 +56,13 @@ final class StageCoordinator {
   private final CheckpointPolicy checkpointPolicy;
   private final DeltaSteppingWindow window;
   private final StagePause pause;
+  private final CentreAdmission centres = new CentreAdmission();
   private StageOrder order;
   private Phase phase = Phase.RECOVERING;
   private GenerationClock generations;
   private Gather gather = Gather.NOTHING;
   private @Nullable CompletableFuture<StageOutput> gathered;
   private long waves;
-  private boolean admitsCentres;
   private int checkpointed = Rewind.NOTHING;
   private long circulatingRows;
   private long effort = -1;
@@ -115,7 +115,7 @@ final class StageCoordinator {
     if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
       phase = Phase.RUNNING;
       metrics.repeatedRows.undergo(order.rewinds());
-      admitsCentres = order.rewinds().size() == 1;
+      centres.begin(CentreAdmission.hasScouts(order.plan()), order.rewinds().size() == 1);
       generations = new GenerationClock(order.rewinds().size() - 1, generationNanos, nowNanos);
       pacer.sendNow(nowNanos);
     }
@@ -152,7 +152,7 @@ final class StageCoordinator {
         checkpointPolicy.checkpoints(),
         window.horizon(),
         window.ordersByAge(),
-        admitsCentres,
+        centres.admits(),
         pause.hasBegun(),
         circulatingRows,
         snapshot,
@@ -229,7 +229,10 @@ final class StageCoordinator {
     pause.observe(wave, report.counts().covers(), generations.current());
     checkpointed = report.workload().checkpointed();
     circulatingRows = report.workload().circulatingRows();
-    admitsCentres = report.workload().frontier().shortfall() >= 0;
+    centres.observe(
+        report.workload().frontier().shortfall(),
+        circulatingRows,
+        report.workload().rowsByStore().stream().mapToLong(rows -> rows).sum());
     window.observe(report.workload().frontier(), circulatingRows > 0, nowNanos);
     if (pause.isWanted()
         || window.binds()

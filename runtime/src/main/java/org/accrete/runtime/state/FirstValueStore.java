@@ -8,16 +8,18 @@ import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.FloodSize;
 import org.accrete.core.plan.Store;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Store.Merge#FIRST} store: the cell of each vertex that a flood has reached.
  *
- * <p>Invariant: each cell that a vertex was offered is the one that it holds, or has a contact with
- * that one. A vertex's cell never changes, and contacts go straight to a store of the same
- * partition, so the invariant holds for all offers that a checkpoint covers. A partition that loses
- * a vertex may give it another cell. That fires like any new fact, and meets the old cell at the
- * vertex's neighbours.
+ * <p>Invariant: each cell that a vertex was offered is the one that it holds, or is connected to
+ * that one by this partition's contacts. A vertex's cell never changes, and contacts go straight to
+ * a store of the same partition, so the invariant holds for all offers that a checkpoint covers. A
+ * partition that loses a vertex may give it another cell. That fires like any new fact, and meets
+ * the old cell at the vertex's neighbours.
  *
  * <p>Offers wait in a {@link HashOrderedBuffer} until there are enough for a pass over the index. A
  * checkpoint begins by settling them all.
@@ -35,6 +37,7 @@ public final class FirstValueStore extends KeyedStore {
   private boolean expectsCentres;
   private int wantedBacklog;
   private LongPredicate isOwnCell = _ -> false;
+  private @Nullable UnitedScouts scouts;
 
   /** A direct-mapped cache of contacts, two longs each. Large cells meet over and over. */
   private long[] recent = {};
@@ -86,9 +89,10 @@ public final class FirstValueStore extends KeyedStore {
     wantedBacklog = backlog;
   }
 
-  /** Says which cells have their centres in this partition. */
-  void setOwnCells(LongPredicate isOwn) {
-    isOwnCell = isOwn;
+  /** Says how cells are numbered, and which partition this is. */
+  void setNumbering(FloodSize size, int partition) {
+    isOwnCell = cell -> size.partitionOf(cell) == partition;
+    scouts = size.scouts() > 0 ? new UnitedScouts(size) : null;
   }
 
   /** While centres are left to begin, more offers are sure to come, and a few may wait for them. */
@@ -107,6 +111,9 @@ public final class FirstValueStore extends KeyedStore {
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offered = columns[facts.keyWidth()];
+    if (scouts != null) {
+      scouts.replaceByRoots(offered, count);
+    }
     facts.expectAllKeys();
     int added = facts.findOrAdd(columns, count, found);
     firingQueue.addChosen(offered, added);
@@ -125,7 +132,8 @@ public final class FirstValueStore extends KeyedStore {
       columns[0][i] = cell ^ (difference & -SelectionVectors.isLess(cell ^ difference, cell));
       columns[1][i] = columns[0][i] ^ difference;
     }
-    int fresh = dropRecent(columns[0], columns[1], disputed);
+    int needed = scouts == null ? disputed : scouts.dropImplied(columns[0], columns[1], disputed);
+    int fresh = dropRecent(columns[0], columns[1], needed);
     putOwnCellsFirst(columns[0], columns[1], fresh);
     contacts.add(columns, fresh);
   }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The fewer centres there are, the smaller is the graph that is left, but the more hops the
  * flood takes. So centres are admitted only at a wave which says that the whole cluster is short of
  * its {@link FloodWidth}. A slow or paused worker piles facts up, and so holds back everyone's
- * centres.
+ * centres. Before the first such wave, only the {@linkplain FloodSize#scouts scouts} begin.
  */
 public final class PendingCentres implements PendingFacts {
   /**
@@ -30,6 +30,9 @@ public final class PendingCentres implements PendingFacts {
    * to the full width by themselves, and more would only make contacts.
    */
   private static final double FIRST_ADMISSION = 1.0 / 256;
+
+  /** Scouts that have not multiplied show that there are few routes. */
+  private static final double ADMISSION_AFTER_SCOUTS = 1.0 / 8;
 
   /** A wave is not worth waiting for to admit fewer. */
   private static final int FEWEST_ADMITTED = 16;
@@ -64,7 +67,8 @@ public final class PendingCentres implements PendingFacts {
   private int made;
   private int taken;
   private int admitted;
-  private double nextShare = FIRST_ADMISSION;
+  private double nextShare;
+  private boolean hasBeenShort;
 
   /** The {@code attempt} is the number of the last rewind. */
   public PendingCentres(FirstValueStore cells, int partition, FloodSize size, IntSupplier attempt) {
@@ -75,7 +79,8 @@ public final class PendingCentres implements PendingFacts {
     this.size = size;
     keys = cells.index.map(IndexKeys::count).orElse(0);
     cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
-    cells.setOwnCells(cell -> size.partitionOf(cell) == partition);
+    cells.setNumbering(size, partition);
+    nextShare = size.scouts() > 0 ? ADMISSION_AFTER_SCOUTS : FIRST_ADMISSION;
   }
 
   /**
@@ -86,7 +91,10 @@ public final class PendingCentres implements PendingFacts {
     int wanted = FloodWidth.of(size, keys, keys - Math.max(cursor, cells.keysWithCells()), made);
     cells.setWantedBacklog(wanted);
     long shortfall = wanted - cells.pending().count() - (isDue() ? admitted : 0);
-    if (!isShortOfWork) {
+    hasBeenShort |= isShortOfWork;
+    if (isScouting()) {
+      admitted = size.scouts() - made;
+    } else if (!isShortOfWork) {
       nextShare = Math.clamp(nextShare / 2, FIRST_ADMISSION, LARGE_ADMISSION);
     } else if (admitted <= 0) {
       nextShare = Math.max(nextShare, cells.isOutOfMemory() ? LARGE_ADMISSION : 0);
@@ -94,6 +102,10 @@ public final class PendingCentres implements PendingFacts {
       nextShare *= GROWTH;
     }
     return shortfall;
+  }
+
+  private boolean isScouting() {
+    return !hasBeenShort && size.scouts() > 0 && attempt.getAsInt() == 0;
   }
 
   @Override
@@ -176,7 +188,7 @@ public final class PendingCentres implements PendingFacts {
     nextCell += taken;
     made += taken;
     chosen = Arrays.copyOfRange(chosen, taken, chosen.length);
-    cells.setExpectsCentres(count() > 0);
+    cells.setExpectsCentres(count() > 0 && !isScouting());
     taken = 0;
   }
 

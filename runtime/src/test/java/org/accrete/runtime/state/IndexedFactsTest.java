@@ -1,6 +1,7 @@
 package org.accrete.runtime.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.FloodSize;
 import org.accrete.core.plan.KeyedProbe;
@@ -331,6 +333,74 @@ class IndexedFactsTest {
       assertEquals(4, centres.take(4, offers));
       assertEquals(first, Arrays.deepToString(offers));
     }
+  }
+
+  @Test
+  void aLargeFloodBeginsOnlyItsScoutsUntilWorkIsShort() {
+    ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, 64);
+    try (FirstValueStore cells =
+        new FirstValueStore(TYPES, Optional.of(index()), (_, _) -> {}, buffers)) {
+      FloodSize size = FloodSize.of(1e9, 2, 100);
+      PendingCentres centres = new PendingCentres(cells, 1, size, () -> 0);
+      long[][] offers = new long[3][64];
+      var _ = centres.admit(false);
+      assertEquals(size.scouts(), centres.take(64, offers));
+      assertEquals(2 * size.scouts() - 1, size.scoutOf(offers[2][size.scouts() - 1]));
+      centres.fired(0);
+      cells.merge(offers, 1);
+      assertTrue(cells.hasOffersDue(), "a scout waits for centres that wait for it");
+
+      var _ = centres.admit(false);
+      assertFalse(centres.isDue());
+      var _ = centres.admit(true);
+      assertTrue(centres.take(64, offers) > 0);
+      assertEquals(-1, size.scoutOf(offers[2][0]));
+    }
+  }
+
+  @Test
+  void contactsConnectEachOfferToItsVertexAndScoutsLeaveOnlyAForest() {
+    FloodSize size = FloodSize.of(1e9, 5, 100);
+    Map<Long, Long> parents = new HashMap<>();
+    int[] amongScouts = {0};
+    RowList.Sink contacts =
+        (pairs, count) -> {
+          for (int i = 0; i < count; i++) {
+            boolean areScouts = size.scoutOf(pairs[0][i]) >= 0 && size.scoutOf(pairs[1][i]) >= 0;
+            amongScouts[0] += areScouts ? 1 : 0;
+            long root = rootOf(pairs[0][i], parents);
+            assertEquals(root % 2, pairs[1][i] % 2, "a contact joins two components");
+            parents.put(root, rootOf(pairs[1][i], parents));
+          }
+        };
+    ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, VECTOR);
+    try (FirstValueStore cells =
+        new FirstValueStore(TYPES, Optional.of(index()), contacts, buffers)) {
+      cells.setNumbering(size, 0);
+      Random random = new Random(1);
+      for (int offer = 0; offer < 5000; offer++) {
+        // Even vertices and cells are one component, and odd ones another.
+        long vertex = random.nextInt(INDEXED * INDEXED / 8);
+        long cell = size.cell(random.nextInt(5), 1000, 2L * random.nextInt(6));
+        cell += (cell + vertex) % 2;
+        cells.merge(new long[][] {{vertex / INDEXED}, {2 * (vertex % INDEXED)}, {cell}}, 1);
+        cells.settleSomeOffers();
+        long held = cells.facts.value(numberOf(cells, vertex));
+        assertEquals(rootOf(cell, parents), rootOf(held, parents));
+      }
+      assertEquals(5 * size.scouts() - 2, amongScouts[0]);
+    }
+  }
+
+  private static int numberOf(FirstValueStore cells, long vertex) {
+    int[] found = new int[1];
+    cells.facts.findOrAdd(new long[][] {{vertex / INDEXED}, {2 * (vertex % INDEXED)}}, 1, found);
+    return found[0];
+  }
+
+  private static long rootOf(long cell, Map<Long, Long> parents) {
+    long parent = parents.getOrDefault(cell, cell);
+    return parent == cell ? cell : rootOf(parent, parents);
   }
 
   /** Has the keys whose second column is even, as its columns 2 and 0. */

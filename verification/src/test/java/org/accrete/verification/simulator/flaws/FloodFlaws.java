@@ -28,7 +28,7 @@ final class FloodFlaws {
           new Flaw(
               "CENTRES_DO_NOT_WAIT",
               drill("FLOOD_AFTER_A_CRASH"),
-              edit("StageCoordinator", "frontier().shortfall() >= 0", "frontier() != null")),
+              edit("CentreAdmission", "shortfall >= 0", "true")),
           new Flaw(
               "A_HUB_FLOODS_ONLY_ITS_OWN_PARTITION",
               drill("FLOOD_SEALS"),
