@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,29 +26,66 @@ import org.accrete.core.simulation.SnapshotList;
 record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<String> stored) {
   /** The loaded snapshots that may have something to add, as far as the folder has their files. */
   List<SnapshotFiles> toFill(Path folder, SnapshotSelection selection, Consumer<Path> permit) {
-    if (asked.isEmpty() || recorded.isEmpty()) {
-      return List.of();
-    }
-    SimulationRecord run = recorded.get();
-    Map<String, SnapshotList> lacking =
-        stored.stream()
-            .filter(relation -> FieldPattern.anyGives(asked, relation))
-            .collect(Collectors.toMap(relation -> relation, run::lacking));
+    Map<Integer, List<String>> held = held(selection);
     boolean mayFindOthers =
         patterns().anyMatch(pattern -> mayChooseOthers(pattern, selection.snapshots()))
-            || run.droppedFields().stream().anyMatch(each -> FieldPattern.anyGives(asked, each));
+            || recorded.stream()
+                .flatMap(run -> run.droppedFields().stream())
+                .anyMatch(each -> FieldPattern.anyGives(asked, each));
+    int chosen = storedAndAsked().size();
+    held.values().removeIf(has -> !mayFindOthers && has.size() == chosen);
+    return find(folder, selection, held, permit, true);
+  }
+
+  /**
+   * The other loaded snapshots whose chunks are all there, if a wildcard is asked for. It may have
+   * been matched only in some snapshots so far, and nothing records in which.
+   */
+  List<SnapshotFiles> toSearch(
+      Path folder, SnapshotSelection selection, List<SnapshotFiles> filled, Consumer<Path> permit) {
+    if (patterns().allMatch(FieldPattern::isExact)) {
+      return List.of();
+    }
+    Map<Integer, List<String>> held = held(selection);
+    filled.forEach(files -> held.remove(files.number()));
+    return find(folder, selection, held, permit, false);
+  }
+
+  private List<String> storedAndAsked() {
+    return stored.stream().filter(each -> FieldPattern.anyGives(asked, each)).sorted().toList();
+  }
+
+  /** By chosen snapshot, the fields that are asked for and that the data set has from it. */
+  private Map<Integer, List<String>> held(SnapshotSelection selection) {
     Map<Integer, List<String>> held = new HashMap<>();
-    for (int number : run.numbers()) {
-      List<String> has =
-          lacking.entrySet().stream()
-              .filter(each -> !each.getValue().contains(number))
-              .map(Map.Entry::getKey)
-              .sorted()
-              .toList();
-      if (selection.spans(number) && (mayFindOthers || has.size() < lacking.size())) {
-        held.put(number, has);
+    if (asked.isEmpty() || recorded.isEmpty()) {
+      return held;
+    }
+    List<String> fields = storedAndAsked();
+    Map<String, SnapshotList> lacking =
+        fields.stream().collect(Collectors.toMap(field -> field, recorded.get()::lacking));
+    for (int number : recorded.get().numbers()) {
+      if (selection.spans(number)) {
+        held.put(
+            number,
+            fields.stream()
+                .filter(field -> !Objects.requireNonNull(lacking.get(field)).contains(number))
+                .toList());
       }
     }
+    return held;
+  }
+
+  private List<SnapshotFiles> find(
+      Path folder,
+      SnapshotSelection selection,
+      Map<Integer, List<String>> held,
+      Consumer<Path> permit,
+      boolean mustBeWhole) {
+    if (held.isEmpty()) {
+      return List.of();
+    }
+    SimulationRecord run = recorded.orElseThrow();
     boolean needsParticles =
         patterns()
             .flatMap(pattern -> pattern.tables().stream())
@@ -56,7 +94,7 @@ record FieldChoice(List<String> asked, Optional<SimulationRecord> recorded, Set<
     var parts =
         new SnapshotSelection(selection.snapshots(), Set.of(), run.types(), asked, !needsParticles);
     List<SnapshotFiles> found =
-        held.isEmpty() ? List.of() : SimulationFolder.findParts(folder, parts, held, permit);
+        SimulationFolder.findParts(folder, parts, held, permit, mustBeWhole);
     return lacksCatalogues
         ? found.stream().flatMap(files -> files.withoutCatalogue().stream()).toList()
         : found;

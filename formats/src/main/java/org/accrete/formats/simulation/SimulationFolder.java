@@ -97,19 +97,24 @@ public final class SimulationFolder {
    * keep a catalogue and delete its particles.
    *
    * @param held by snapshot, the relations that need not be read again
+   * @param mustBeWhole whether a snapshot that lacks some chunks is an error, or is left out
    */
   static List<SnapshotFiles> findParts(
       Path folder,
       SnapshotSelection selection,
       Map<Integer, List<String>> held,
-      Consumer<Path> permit) {
+      Consumer<Path> permit,
+      boolean mustBeWhole) {
     SimulationFolder simulation = listed(folder, selection, permit);
     NavigableMap<Integer, Found> particles = simulation.particleSeries();
     NavigableMap<Integer, Found> catalogues = simulation.catalogueSeries();
-    return held.keySet().stream()
-        .sorted()
-        .filter(number -> particles.containsKey(number) || catalogues.containsKey(number))
-        .map(number ->
+    List<SnapshotFiles> parts = new ArrayList<>();
+    for (int number : new TreeSet<>(held.keySet())) {
+      if (!particles.containsKey(number) && !catalogues.containsKey(number)) {
+        continue;
+      }
+      try {
+        parts.add(
             new SnapshotFiles(
                 number,
                 Optional.ofNullable(particles.get(number))
@@ -119,8 +124,14 @@ public final class SimulationFolder {
                 selection.types(),
                 selection.fields(),
                 Optional.ofNullable(held.get(number)),
-                held.size()))
-        .toList();
+                held.size()));
+      } catch (InputError incomplete) {
+        if (mustBeWhole) {
+          throw incomplete;
+        }
+      }
+    }
+    return parts;
   }
 
   /** A file of a snapshot in the selected range, even of a skipped one, that is not a link. */

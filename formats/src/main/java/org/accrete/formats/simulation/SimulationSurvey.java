@@ -3,12 +3,15 @@ package org.accrete.formats.simulation;
 import static java.util.Objects.requireNonNullElse;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
@@ -111,7 +114,12 @@ public record SimulationSurvey(
    */
   public Optional<Rows> open(Optional<Map<String, Long>> stored) {
     List<SnapshotFiles> read =
-        withLoaded(SimulationFolder.find(folder, selection, _ -> {}), stored, _ -> {});
+        withLoaded(
+            SimulationFolder.find(folder, selection, _ -> {}),
+            stored,
+            FileOpener.ANY_FILE,
+            _ -> {},
+            _ -> {});
     List<Path> files = read.stream().flatMap(each -> each.paths().stream()).toList();
     InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
     List<SimulationRecord> described =
@@ -125,11 +133,29 @@ public record SimulationSurvey(
         });
   }
 
-  /** All that a load reads: the new snapshots, and then the loaded ones that may gain fields. */
+  /**
+   * All that a load reads: the new snapshots, and then the loaded ones that may gain fields.
+   *
+   * @param permitSearch stands for {@code permit} where a snapshot is only searched for further
+   *     fields, and throws an {@link InputError} to keep its files unread
+   */
   public List<SnapshotFiles> withLoaded(
-      List<SnapshotFiles> added, Optional<Map<String, Long>> stored, Consumer<Path> permit) {
-    return Stream.concat(added.stream(), choice(stored).toFill(folder, selection, permit).stream())
-        .toList();
+      List<SnapshotFiles> added,
+      Optional<Map<String, Long>> stored,
+      FileOpener opener,
+      Consumer<Path> permit,
+      Consumer<Path> permitSearch) {
+    FieldChoice choice = choice(stored);
+    List<SnapshotFiles> filled = new ArrayList<>(choice.toFill(folder, selection, permit));
+    filled.addAll(
+        choice.toSearch(folder, selection, filled, permitSearch).parallelStream()
+            .filter(files ->
+                ifReadable(files, opener, permitSearch, files::sources)
+                    .filter(further -> !further.isEmpty())
+                    .isPresent())
+            .toList());
+    filled.sort(Comparator.comparingInt(SnapshotFiles::number));
+    return Stream.concat(added.stream(), filled.stream()).toList();
   }
 
   /**
@@ -231,7 +257,7 @@ public record SimulationSurvey(
       Consumer<Path> permit) {
     List<SimulationRecord> skipped =
         SimulationFolder.findSkipped(folder, selection, permit).parallelStream()
-            .flatMap(files -> describeIfReadable(files, opener, permit).stream())
+            .flatMap(files -> ifReadable(files, opener, permit, files::describe).stream())
             .filter(each ->
                 recorded.isEmpty() || each.cataloguesOnly() == recorded.get().cataloguesOnly())
             .toList();
@@ -277,11 +303,14 @@ public record SimulationSurvey(
   }
 
   /** A snapshot may be damaged or stripped after it was loaded, which does the data set no harm. */
-  private static Optional<SimulationRecord> describeIfReadable(
-      SnapshotFiles files, FileOpener opener, Consumer<Path> permit) {
+  private static <T> Optional<T> ifReadable(
+      SnapshotFiles files,
+      FileOpener opener,
+      Consumer<Path> permit,
+      Function<InputVersions, T> read) {
     try {
       files.paths().forEach(permit);
-      return Optional.of(files.describe(new InputVersions(List.of(), opener)));
+      return Optional.of(read.apply(new InputVersions(List.of(), opener)));
     } catch (InputError _) {
       return Optional.empty();
     }

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The header, and the fields that a load asks for. */
 class FieldsTest {
@@ -198,19 +199,33 @@ class FieldsTest {
     assertEquals(27, column("GroupMassType", 0, 1).size());
   }
 
-  @Test
-  void aRecordedWildcardFindsTheFurtherFieldsOfANamedSnapshot() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecordedWildcardFindsTheFurtherFieldsOfALoadedSnapshot(boolean isNamed) throws IOException {
     ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9);
     run.strip("GroupMassType", 1);
     run.add(1, 9, 9);
     load("Group/GroupMass");
     chosen = SnapshotList.parse("0");
     load("Group/GroupMass*");
-    chosen = SnapshotList.parse("1");
+    chosen = isNamed ? SnapshotList.parse("1") : SnapshotList.ALL;
     assertTrue(load("Group/GroupMass*"));
     assertEquals(9, column("GroupMassType", 0, 1).size());
     assertEquals(Map.of("GroupMassType", "0"), lacking());
     assertFalse(load("Group/GroupMass*"));
+  }
+
+  @Test
+  void aRepeatedWildcardPassesOverLoadedSnapshotsThatAreNoLongerWhole() throws IOException {
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 2, 3).add(0, 9, 9).add(1, 9, 9);
+    run.add(2, 9, 9);
+    load("Group/*");
+    delete("fof.*_000\\.1\\.");
+    Files.writeString(folder.resolve("groups_001/fof_subhalo_tab_001.0.hdf5"), "damaged");
+    run.add(3, 9, 9);
+    assertTrue(load("Group/*"));
+    assertEquals(36, column("GroupMass", 0, 1).size());
+    assertEquals(Map.of(), lacking());
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
@@ -99,7 +100,9 @@ final class LoadTaskPlanner {
             .readingOnlyCatalogues(simulation.cataloguesOnly());
     SnapshotSelection selection = survey.selection();
     List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
-    List<SnapshotFiles> read = survey.withLoaded(found, simulation.appendedTo(), allowed::check);
+    Consumer<Path> permitSkipped = file -> SimulationListing.permitSkipped(file, allowed);
+    List<SnapshotFiles> read =
+        survey.withLoaded(found, simulation.appendedTo(), allowed, allowed::check, permitSkipped);
     List<Origin> origins =
         read.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
@@ -115,7 +118,7 @@ final class LoadTaskPlanner {
             opened.stream().map(Opened::sources).toList(),
             simulation.appendedTo(),
             allowed,
-            file -> SimulationListing.permitSkipped(file, allowed));
+            permitSkipped);
     Optional<SimulationLoad> load = outcome.map(SimulationSurvey.Outcome::load);
     LoadApi.Source source =
         plan(
