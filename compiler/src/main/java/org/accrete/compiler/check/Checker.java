@@ -5,11 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
@@ -112,11 +112,13 @@ public final class Checker {
 
     for (Rule rule : rules) {
       StepOrder steps = stepped.get(rule.head().relation());
-      Predicate<Literal.Atom> isGrowing =
-          steps == null
-              ? atom -> dependencies.isRecursive(rule, atom.relation())
-              : steps.growingAtoms(rule.head(), rule.body())::contains;
-      errors.collect(() -> Monotonicity.check(rule, declarations, isGrowing, sourceMap));
+      errors.collect(() -> {
+        if (steps == null) {
+          checkMonotone(rule, strata, dependencies);
+        } else {
+          checkMonotone(rule, steps);
+        }
+      });
     }
     errors.stopIfAny();
     strata.stream()
@@ -167,6 +169,47 @@ public final class Checker {
     }
     for (Rule rule : stratum.rules()) {
       errors.collect(() -> dependencies.checkOrdered(rule, order, sourceMap));
+    }
+  }
+
+  private void checkMonotone(Rule rule, StepOrder steps) {
+    Monotonicity.check(
+        rule, declarations, steps.growingAtoms(rule.head(), rule.body())::contains, sourceMap);
+  }
+
+  /** If the rule would do in a recursion by steps, a refusal says why this one is none. */
+  private void checkMonotone(Rule rule, List<Stratum> strata, DependencyGraph dependencies) {
+    try {
+      Monotonicity.check(
+          rule, declarations, atom -> dependencies.isRecursive(rule, atom.relation()), sourceMap);
+    } catch (ProgramError refusal) {
+      for (Stratum stratum : strata) {
+        if (stratum.isOrdered()
+            && stratum.relations().contains(rule.head().relation())
+            && CounterSearch.in(stratum, declarations::relation).orElse(null)
+                instanceof CounterSearch.Found(StepOrder steps)) {
+          checkMonotone(rule, steps);
+          List<Literal.Atom> growing = steps.growingAtoms(rule.head(), rule.body());
+          StepRead early =
+              steps.reads(rule).stream()
+                  .filter(read ->
+                      read.literal() instanceof Literal.Atom atom
+                          && !read.isStrict()
+                          && !growing.contains(atom))
+                  .filter(read -> declarations.relation(read.relation()).mark().improves())
+                  .findFirst()
+                  .orElseThrow(() -> refusal);
+          throw sourceMap
+              .of(early.literal())
+              .error(
+                  "the rule needs the final value of `%s` here, but finished relations bind every counter, so no step waits for another"
+                      .formatted(early.relation()),
+                  "read the value with an aggregate, which does wait, as in `x = min y : { r(i, y)"
+                      + " }`; or bound the counter by a comparison, such as `i < 10`, in place of"
+                      + " a relation");
+        }
+      }
+      throw refusal;
     }
   }
 
