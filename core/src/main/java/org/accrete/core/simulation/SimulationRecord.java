@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -95,19 +96,7 @@ public record SimulationRecord(
   public SimulationRecord tracing(Stream<Tracers> candidates) {
     List<Tracers> latest =
         candidates.max(Comparator.comparingInt(Tracers::snapshot)).stream().toList();
-    return new SimulationRecord(
-        code,
-        boxSize,
-        types,
-        subhaloes,
-        parameters,
-        snapshots,
-        fields,
-        latest,
-        sources,
-        lacking,
-        droppedFields,
-        cataloguesOnly);
+    return edited(copy -> copy.tracers = latest);
   }
 
   @Override
@@ -119,19 +108,7 @@ public record SimulationRecord(
   public SimulationRecord from(Stream<RunSource> all) {
     List<RunSource> last =
         all.toList().reversed().stream().distinct().limit(MOST_SOURCES).toList().reversed();
-    return new SimulationRecord(
-        code,
-        boxSize,
-        types,
-        subhaloes,
-        parameters,
-        snapshots,
-        fields,
-        tracers,
-        last,
-        lacking,
-        droppedFields,
-        cataloguesOnly);
+    return edited(copy -> copy.sources = last);
   }
 
   @Override
@@ -187,53 +164,50 @@ public record SimulationRecord(
   }
 
   SimulationRecord withFields(Map<String, String> lists, List<String> dropped) {
-    return new SimulationRecord(
-        code,
-        boxSize,
-        types,
-        subhaloes,
-        parameters,
-        snapshots,
-        fields,
-        tracers,
-        sources,
-        lists,
-        dropped,
-        cataloguesOnly);
+    return edited(copy -> {
+      copy.lacking = lists;
+      copy.droppedFields = dropped;
+    });
   }
 
   /** The same, with these patterns in place of its own. */
   public SimulationRecord choosing(List<String> patterns) {
-    return new SimulationRecord(
-        code,
-        boxSize,
-        types,
-        subhaloes,
-        parameters,
-        snapshots,
-        patterns,
-        tracers,
-        sources,
-        lacking,
-        droppedFields,
-        cataloguesOnly);
+    return edited(copy -> copy.fields = patterns);
   }
 
   /** The same run, of which no particles are loaded. */
   public SimulationRecord withoutParticles() {
+    return edited(copy -> copy.cataloguesOnly = true);
+  }
+
+  /** The components that differ between records of one run. */
+  private final class Copy {
+    Map<String, String> parameters = parameters();
+    List<SnapshotHeader> snapshots = snapshots();
+    List<String> fields = fields();
+    List<Tracers> tracers = tracers();
+    List<RunSource> sources = sources();
+    Map<String, String> lacking = lacking();
+    List<String> droppedFields = droppedFields();
+    boolean cataloguesOnly = cataloguesOnly();
+  }
+
+  private SimulationRecord edited(Consumer<Copy> edit) {
+    Copy copy = new Copy();
+    edit.accept(copy);
     return new SimulationRecord(
         code,
         boxSize,
         types,
         subhaloes,
-        parameters,
-        snapshots,
-        fields,
-        tracers,
-        sources,
-        lacking,
-        droppedFields,
-        true);
+        copy.parameters,
+        copy.snapshots,
+        copy.fields,
+        copy.tracers,
+        copy.sources,
+        copy.lacking,
+        copy.droppedFields,
+        copy.cataloguesOnly);
   }
 
   /** Whether two quantities are equal, given that some files hold 32-bit floats. */
@@ -270,19 +244,7 @@ public record SimulationRecord(
 
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
-    return new SimulationRecord(
-        code,
-        boxSize,
-        types,
-        subhaloes,
-        parameters,
-        List.copyOf(others),
-        fields,
-        tracers,
-        sources,
-        lacking,
-        droppedFields,
-        cataloguesOnly);
+    return edited(copy -> copy.snapshots = List.copyOf(others));
   }
 
   public SimulationRecord without(Collection<Integer> dropped) {
@@ -335,19 +297,12 @@ public record SimulationRecord(
         Stream.concat(fields().stream(), others.stream().flatMap(other -> other.fields().stream()))
             .distinct()
             .toList();
-    return new SimulationRecord(
-            code,
-            boxSize,
-            types,
-            subhaloes,
-            all,
-            inOrder,
-            FieldPattern.canonical(patterns),
-            tracers,
-            sources,
-            lacking,
-            droppedFields,
-            cataloguesOnly)
+    return edited(
+            copy -> {
+              copy.parameters = all;
+              copy.snapshots = inOrder;
+              copy.fields = FieldPattern.canonical(patterns);
+            })
         .tracing(
             Stream.concat(
                 tracers().stream(), others.stream().flatMap(other -> other.tracers().stream())))

@@ -73,33 +73,19 @@ public record PlannerThresholds(
   }
 
   public PlannerThresholds withRecursionRows(long most) {
-    return new PlannerThresholds(
-        broadcastRows,
-        hubRows,
-        singlePhaseAggregateRows,
-        propagatedEdges,
-        largeRows,
-        maxRequiredRatio,
-        partitionBytes,
-        most,
-        taskRows);
+    return with(partitionBytes, most, taskRows);
   }
 
   public PlannerThresholds withTaskRows(long fewest) {
-    return new PlannerThresholds(
-        broadcastRows,
-        hubRows,
-        singlePhaseAggregateRows,
-        propagatedEdges,
-        largeRows,
-        maxRequiredRatio,
-        partitionBytes,
-        recursionRows,
-        fewest);
+    return with(partitionBytes, recursionRows, fewest);
   }
 
   /** The same, with no more than this much memory for each partition. */
   public PlannerThresholds withPartitionBytes(long most) {
+    return with(Math.clamp(most, 1, partitionBytes), recursionRows, taskRows);
+  }
+
+  private PlannerThresholds with(long partitionBytes, long recursionRows, long taskRows) {
     return new PlannerThresholds(
         broadcastRows,
         hubRows,
@@ -107,7 +93,7 @@ public record PlannerThresholds(
         propagatedEdges,
         largeRows,
         maxRequiredRatio,
-        Math.clamp(most, 1, partitionBytes),
+        partitionBytes,
         recursionRows,
         taskRows);
   }
