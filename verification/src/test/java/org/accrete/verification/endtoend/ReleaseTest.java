@@ -118,6 +118,9 @@ class ReleaseTest {
       if (format >= 6) {
         assertKeepsItsTags(client);
       }
+      if (format >= 10) {
+        assertKeepsItsSimulations(client);
+      }
     } finally {
       try (stored) {
         node.destroyForcibly().waitFor();
@@ -137,6 +140,29 @@ class ReleaseTest {
     assertEquals(
         Stream.concat(before.stream(), Stream.of("1000")).sorted().toList(),
         shell.sortedLines("new/reach.csv"));
+  }
+
+  private void assertKeepsItsSimulations(Shell client) throws Exception {
+    client.json("restore sky2 sky");
+    client.json("restore survey2 survey");
+    shell.write("members.dl", "?- member(p, s, h), s < 17.");
+    for (String dataset : List.of("sky", "sky2")) {
+      client.json("load " + dataset + " --simulation run --append");
+      client.json("query members.dl -D members --dataset " + dataset);
+      assertEquals(
+          shell.sortedLines("expected/answer.csv"), shell.sortedLines("members/answer.csv"));
+      String described = client.script("accrete describe " + dataset).expect(0).out();
+      // Snapshot 0 has no groups, so no field of theirs is missing there.
+      assertEquals(
+          List.of("Not loaded  SubhaloVmax for the snapshots 15"),
+          described.lines().filter(line -> line.contains(" for the snapshots ")).toList());
+      assertTrue(described.contains("GroupLen(") && !described.contains("GroupMass("), described);
+    }
+    for (String dataset : List.of("survey", "survey2")) {
+      client.json("load " + dataset + " --simulation run --append");
+      String described = client.script("accrete describe " + dataset).expect(0).out();
+      assertTrue(described.contains("15-17") && !described.contains("member("), described);
+    }
   }
 
   private void assertKeepsItsTags(Shell client) throws Exception {
