@@ -25,6 +25,7 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.reference.Value;
@@ -330,6 +331,16 @@ public final class DrillCluster {
   /** Takes a snapshot, reads it, and has it checked against the earlier ones. */
   public void takeSnapshot(long query) {
     await(new QuerySession(timeline, client, monitor, random, status(query)).takeSnapshot());
+  }
+
+  /** The same, but a query that has failed may refuse. */
+  public void takeSnapshotUnlessFailed(long query) {
+    CompletableFuture<Void> snapshot =
+        new QuerySession(timeline, client, monitor, random, status(query)).takeSnapshot();
+    await(snapshot.exceptionally(_ -> null));
+    if (snapshot.isCompletedExceptionally() && status(query).state() != QueryState.FAILED) {
+      await(snapshot);
+    }
   }
 
   /** Has the list of queries checked. */

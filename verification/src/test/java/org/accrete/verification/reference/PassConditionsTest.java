@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
  * the passes, and a {@link ConditionBreaker} changes them so that they nearly do.
  */
 class PassConditionsTest {
-  private static final int SEEDS = 2_100;
+  private static final int SEEDS = 2_104;
   private static final int FEWEST_REWRITES = 5;
 
   /** The shapes that no {@link ProgramPattern} has, or has among too much else. */

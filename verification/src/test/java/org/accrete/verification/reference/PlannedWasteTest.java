@@ -156,9 +156,18 @@ class PlannedWasteTest {
         """
       })
   void theNextValueIsFoundBySorting(String rules) {
-    int rows = 4_000;
-    InterpretedQuery query =
-        over(IntStream.range(0, rows).mapToObj(id -> row(7, 3L * id, 0)).toList(), 1);
+    assertSorts(rules, 4_000, PlannerThresholds.DEFAULT);
+    // By default, a quarter of those pairs are cheaper to join.
+    assertSorts(
+        rules,
+        2_000,
+        new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 18, Long.MAX_VALUE));
+  }
+
+  private static void assertSorts(String rules, int rows, PlannerThresholds thresholds) {
+    InterpretedQuery query = new InterpretedQuery(3, thresholds, new Random(1));
+    query.loadClustered(
+        "edge", TYPES, IntStream.range(0, rows).mapToObj(id -> row(7, 3L * id, 0)).toList(), 0);
     assertEquals(
         Set.copyOf(IntStream.range(1, rows).mapToObj(id -> row(3L * id - 3, 3L * id)).toList()),
         answer(query, rules));

@@ -155,7 +155,10 @@ class PlansAgreeTest {
     assertTrue(query.joined <= 800, () -> query.joined + " joins");
   }
 
-  /** Runs it three times, so that later runs find what earlier ones kept, and meet hubs. */
+  /**
+   * Runs it four times, so that later runs find what earlier ones kept, and meet hubs. In the last,
+   * recursions start again in another order. Then it is tried as a small query.
+   */
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     PlannerThresholds thresholds =

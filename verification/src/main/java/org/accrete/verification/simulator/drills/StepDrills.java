@@ -19,7 +19,6 @@ import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
-import org.accrete.verification.simulator.FaultType;
 
 /** Faults in recursions by steps. A term that is lost or added twice changes every later step. */
 final class StepDrills {
@@ -56,10 +55,8 @@ final class StepDrills {
     }
     for (int faults = 0; faults < 3 && !cluster.state().all(SealedWork.class).isEmpty(); faults++) {
       cluster.advance(random.between(1, 300) * SECOND / 100);
-      if (job.expected() instanceof Outcome.Fixpoint) {
-        cluster.takeSnapshot(query);
-      }
-      TreeDrills.injectAny(cluster);
+      cluster.takeSnapshotUnlessFailed(query);
+      DrillFaults.injectAny(cluster);
     }
     cluster.finish(query);
   }
@@ -67,14 +64,7 @@ final class StepDrills {
   /** The earlier steps have been freed by then, so a loss of the last would cost them all. */
   private static void crashLate(DrillCluster cluster) {
     long first = cluster.submitClustered(walks(cluster.random(), 300, 24), "from");
-    cluster.finish(first);
-    double undisturbed = cluster.finish(cluster.submitAgain(first)).seconds();
-    cluster.assertAtMost("seconds that the query is too short", 100 - undisturbed, 0);
-    long query = cluster.submitAgain(first);
-    cluster.advance(((long) (undisturbed * SECOND)) * cluster.random().between(70, 95) / 100);
-    cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.nodes()), 5 * SECOND);
-    cluster.assertAtMost(
-        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, 60);
+    DrillFaults.crashLate(cluster, first, 100, 70, 95);
   }
 
   private static boolean isInAStep(DrillCluster cluster) {

@@ -43,6 +43,12 @@ final class TaskDrills {
       total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
       """;
 
+  private static final String SUMS =
+      """
+      .decl total(halo: number, ids: number) .output total
+      total(h, t) :- member(_, _, h), t = sum p : { member(p, s, h), s >= 0 }.
+      """;
+
   /** It has an exchange, symbols and a least value. */
   private static final String JOINS =
       """
@@ -69,6 +75,7 @@ final class TaskDrills {
           inEachStep("TASKS_WIPED", USUAL, FaultType.EMPTY_DISK, FaultType.ROT_IN_EVERY_FILE),
           inEachStep("TASKS_CUT_OFF", USUAL, FaultType.PARTITION, FaultType.ONE_WAY_PARTITION),
           new Drill("TASKS_COUNTED_AFRESH", USUAL, TaskDrills::countedAfresh),
+          new Drill("TASKS_SUMMED_AFRESH", USUAL, TaskDrills::summedAfresh),
           new Drill(
               "TASKS_MADE_IN_SLICES", DrillSettings.slow(3).withTasks(), TaskDrills::inSlices),
           new Drill("TASKS_OF_A_LOST_NODE", USUAL, TaskDrills::ofALostNode),
@@ -130,17 +137,37 @@ final class TaskDrills {
    * The runs of a source that is lost half way are made again with less memory, in other slices.
    */
   private static void countedAfresh(DrillCluster cluster) {
-    AtomicBoolean struck =
-        strikeIn(
-            cluster,
-            Step.PULLING_FOR_PARTS,
-            sender -> {
-              cluster.nodes().forEach(node -> cluster.spillAt(node, 4 << 10));
-              cluster.inject(FaultType.KILL, sender, DrillCluster.EVICTING_PAUSE);
-            });
+    AtomicBoolean struck = loseASource(cluster);
     Example job = job(COUNTS, members(cluster.random(), 900, 40));
     finishAsTasks(cluster, cluster.submitClustered(job, "particle"));
     cluster.assertAtMost("faults that never came", struck.get() ? 0 : 1, 0);
+  }
+
+  /** The same for sums, whose maker keeps the rows of both attempts, and must pick among them. */
+  private static void summedAfresh(DrillCluster cluster) {
+    Example job = job(SUMS, members(cluster.random(), 900, 1_000));
+    long query = cluster.submitClustered(job, "particle");
+    cluster.timeline().runUntil(() -> isSumming(cluster), 120 * SECOND);
+    AtomicBoolean struck = loseASource(cluster);
+    finishAsTasks(cluster, query);
+    cluster.assertAtMost("faults that never came", struck.get() ? 0 : 1, 0);
+  }
+
+  private static boolean isSumming(DrillCluster cluster) {
+    return cluster.state().all(RunningStage.class).stream()
+        .flatMap(stage -> stage.plan().stores().stream())
+        .flatMap(store -> store.seal().stream())
+        .anyMatch(seal -> seal.reduction().isPresent());
+  }
+
+  private static AtomicBoolean loseASource(DrillCluster cluster) {
+    return strikeIn(
+        cluster,
+        Step.PULLING_FOR_PARTS,
+        sender -> {
+          cluster.nodes().forEach(node -> cluster.spillAt(node, 4 << 10));
+          cluster.inject(FaultType.KILL, sender, DrillCluster.EVICTING_PAUSE);
+        });
   }
 
   private static void inSlices(DrillCluster cluster) {

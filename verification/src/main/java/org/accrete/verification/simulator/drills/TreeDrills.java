@@ -17,7 +17,6 @@ import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
-import org.accrete.verification.simulator.FaultType;
 
 /**
  * Faults while sums are taken along trees. A row that is lost or counted twice changes the root's.
@@ -66,7 +65,7 @@ final class TreeDrills {
     for (int faults = 0; faults < 4 && isCountingDown(cluster); faults++) {
       cluster.advance(random.between(2, 8) * SECOND);
       cluster.takeSnapshot(query);
-      injectAny(cluster);
+      DrillFaults.injectAny(cluster);
     }
     cluster.finish(query);
   }
@@ -79,29 +78,14 @@ final class TreeDrills {
         faults < 3 && cluster.timeline().runUntil(() -> isCountingDown(cluster), 30 * SECOND);
         faults++) {
       cluster.advance(random.between(1, 100) * SECOND / 100);
-      injectAny(cluster);
+      DrillFaults.injectAny(cluster);
     }
     cluster.finish(query);
   }
 
-  static void injectAny(DrillCluster cluster) {
-    SeededRandom random = cluster.random();
-    FaultType fault = random.oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
-    long nanos = fault == FaultType.PAUSE ? DrillCluster.EVICTING_PAUSE : 2 * SECOND;
-    cluster.inject(fault, random.pick(cluster.nodes()), nanos);
-    cluster.advance(nanos + SECOND);
-  }
-
   private static void crashLate(DrillCluster cluster) {
     long first = cluster.submitClustered(totals(cluster.random(), TOTALS, 6_000, false), "id");
-    cluster.finish(first);
-    double undisturbed = cluster.finish(cluster.submitAgain(first)).seconds();
-    cluster.assertAtMost("seconds that the query is too short", 72 - undisturbed, 0);
-    long query = cluster.submitAgain(first);
-    cluster.advance(((long) (undisturbed * SECOND)) * cluster.random().between(60, 90) / 100);
-    cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.nodes()), 5 * SECOND);
-    cluster.assertAtMost(
-        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, 60);
+    DrillFaults.crashLate(cluster, first, 72, 60, 90);
   }
 
   private static boolean isCountingDown(DrillCluster cluster) {

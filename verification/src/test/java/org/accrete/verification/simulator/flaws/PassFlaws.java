@@ -53,6 +53,10 @@ final class PassFlaws {
               drill("TASKS_COUNTED_AFRESH"),
               edit("PartMaker", "if (pullsAfreshIfRepeated()) {", "if (false) {")),
           new Flaw(
+              "TWO_ATTEMPTS_AT_A_SUM_ADD_UP",
+              drill("TASKS_SUMMED_AFRESH"),
+              edit("GroupAggregator", "if (cover.add(slice)) {", "if (true) {")),
+          new Flaw(
               "A_LOST_RUN_PASSES_FOR_EMPTY",
               drill("TASKS_COUNTED_AFRESH"),
               edit("StageBoard", ".orElse(RunDirectory.AWAITED)", ".orElse(RunDirectory.EMPTY)")),
