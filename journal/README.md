@@ -54,6 +54,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | [broadcast cells](decisions/broadcast-cells.md) † | Labelling vertices where they lie, and when grouping them is still needed |
 | [large cells](decisions/large-cells.md) † | Narrow floods, so that 200 machines can broadcast their cells, and a design for what is left |
 | [after the flood](decisions/answers-by-label.md) | Group an answer of components by label, and borrow the tables that every node reads |
+| [scouts](decisions/scouts.md) | A flood that lets a few cells spread alone, and the limits of the realistic graph |
 | [the deep graph](decisions/deep-graph.md) † | Components by vertex elimination, and state as large as the input |
 | [components](decisions/components.md) † | Uniting links where they lie, in place of propagating labels |
 

@@ -18,14 +18,20 @@ final class HardwareLimits {
    */
   private record LeastWork(double bytes, double nanosBeside, double nanosBefore, int rounds) {}
 
-  /** The counts of journal/runs/where-the-time-goes-at-4719ff91.md, divided by its rows. */
+  /**
+   * The counts of journal/runs/where-the-time-goes-at-4719ff91.md, divided by its rows, and for the
+   * realistic graph those of journal/decisions/scouts.md.
+   */
   private static final Map<String, LeastWork> LEAST_WORK =
       Map.of(
           "load-deep-forest", new LeastWork(44, 700, 0, 0),
           "load-realistic-universe", new LeastWork(21, 0, 0, 0),
           "deep-paths", new LeastWork(3.6, 0, 207, 0),
           "deep-components", new LeastWork(29, 0, 0, 0),
-          "realistic-lineage", new LeastWork(6.8, 0, 38, 100));
+          "realistic-lineage", new LeastWork(6.8, 0, 38, 100),
+          "load-realistic-graph", new LeastWork(39, 700, 0, 0),
+          "realistic-paths", new LeastWork(6.0, 0, 325, 0),
+          "realistic-components", new LeastWork(11.3, 0, 0, 0));
 
   private final List<MachineLimits> measured;
 

@@ -28,9 +28,9 @@ final class CentreAdmission {
             each -> each.source() instanceof Source.Centres centres && centres.size().scouts() > 0);
   }
 
-  /** A later attempt begins no scouts, and first learns how much work is left. */
+  /** A later attempt first learns how much work is left. The first one's scouts may live on. */
   void begin(boolean hasScouts, boolean isFirstAttempt) {
-    isScouting = hasScouts && isFirstAttempt;
+    isScouting = hasScouts;
     admits = isFirstAttempt && !isScouting;
   }
 

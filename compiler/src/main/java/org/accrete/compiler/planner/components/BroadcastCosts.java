@@ -16,8 +16,8 @@ record BroadcastCosts(PlanningContext context, Type label) {
    */
   private static final int PARTITIONS_PER_GROUPED_VERTEX = 24;
 
-  /** The same for a contact that is flooded in its turn. */
-  private static final int PARTITIONS_PER_FLOODED_CONTACT = 40;
+  /** The same for a contact that is indexed both ways, and flooded in its turn. */
+  private static final int PARTITIONS_PER_FLOODED_CONTACT = 100;
 
   /** Its component, and two bits to find a label if it is one by itself. */
   private static final double BYTES_PER_CELL = Integer.BYTES + 0.25;

@@ -35,6 +35,11 @@ final class BroadcastCostsTest {
     assertFalse(costs.pays(30e9, 280e6, 0, 280e6), "each cell would need a label");
   }
 
+  @Test
+  void manyContactsAreFilteredRatherThanFlooded() {
+    assertTrue(on(200, 6, Type.NUMBER).pays(12.9e9, 81e6, 4.4e9, 6 * 81e6));
+  }
+
   private static int width(BroadcastCosts costs, int nodes) {
     return costs.sizeFor(nodes * VERTICES_PER_NODE).keysPerFirstCentre();
   }
