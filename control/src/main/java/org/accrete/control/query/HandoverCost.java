@@ -2,7 +2,7 @@ package org.accrete.control.query;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
+import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
 
@@ -13,25 +13,27 @@ final class HandoverCost {
 
   private static final long LEAST_SAVED_MILLIS = 500;
 
+  /** Only workers with facts to fire report their copying, so a shorter lull proves nothing. */
+  private static final long CALM_MILLIS = 3_000;
+
   private boolean accruing;
   private boolean paused;
   private long lastMillis;
   private double unsavedMillis;
 
-  /** The members at the last look, if no partition was then to move. */
-  private List<Member> membersAtRest = List.of();
+  /** Whether partitions have yet to move because of the fault. */
+  private boolean isUneven;
 
-  /** Whether there has been a moment since then in which nothing was being redone or copied. */
-  private boolean hasRecovered;
+  private boolean isOwed;
+  private long calmSinceMillis;
+  private List<NodeId> away = List.of();
 
   void begin(long nowMillis) {
-    membersAtRest = List.of();
     accruing = true;
+    isUneven = true;
+    isOwed = true;
     lastMillis = nowMillis;
-  }
-
-  void end() {
-    accruing = false;
+    calmSinceMillis = nowMillis;
   }
 
   boolean isAccruing() {
@@ -39,30 +41,33 @@ final class HandoverCost {
   }
 
   /**
-   * Whether the placement had come to rest after the fault, and a node has since been added or
-   * drained. What that costs is not due to the fault, until a node that was away returns.
+   * The fault is paid for once its partitions have moved, and nothing is redone or copied. Later
+   * moves serve a slow, added or drained node, until a node that was away returns.
+   *
+   * @param isBusy whether anything is being redone, or copied for a new backup
    */
-  boolean followsResizing(Collection<Member> members) {
-    List<NodeId> away = ids(membersAtRest, member -> !member.live());
-    Predicate<Member> staying = member -> !member.draining();
-    return !membersAtRest.isEmpty()
-        && !ids(members, staying).equals(ids(membersAtRest, staying))
-        && ids(members, Member::live).stream().noneMatch(away::contains);
+  void follow(Collection<Member> members, Rebalancer rebalancer, boolean isBusy, long nowMillis) {
+    if (members.stream().anyMatch(member -> member.live() && away.contains(member.id()))) {
+      isUneven = true;
+      isOwed = true;
+    }
+    away = members.stream().filter(each -> !each.live() && !each.retired()).map(Member::id).toList();
+    // Without the lost node, moves that make no stage quicker are only housekeeping.
+    isUneven &= away.isEmpty() ? rebalancer.moving() > 0 : rebalancer.wastedFraction() > 0;
+    if (isUneven || isBusy) {
+      calmSinceMillis = nowMillis;
+    } else if (rebalancer.isSettled()) {
+      accruing = false;
+    }
+    isOwed &= nowMillis - calmSinceMillis < CALM_MILLIS;
   }
 
-  void noteMembers(Collection<Member> members, boolean atRest) {
-    membersAtRest = atRest ? List.copyOf(members) : List.of();
-    hasRecovered = false;
+  boolean isOwed() {
+    return isOwed;
   }
 
-  /** Takes whether nothing is being redone or copied now, and says whether that has been so. */
-  boolean hasRecovered(boolean isCalm) {
-    hasRecovered |= isCalm;
-    return hasRecovered;
-  }
-
-  private static List<NodeId> ids(Collection<Member> members, Predicate<Member> chosen) {
-    return members.stream().filter(chosen).map(Member::id).toList();
+  boolean isUneven() {
+    return isUneven;
   }
 
   /** This fraction of the time since the last call, or since the stage began, was lost. */

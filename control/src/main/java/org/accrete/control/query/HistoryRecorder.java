@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
@@ -62,6 +63,12 @@ final class HistoryRecorder {
     long atMillis = Math.max(faultMillis, run.submission.atMillis());
     List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
     long epoch = state.epoch().number();
+    run.silence =
+        state
+            .find(RunningStage.class, run.id())
+            .flatMap(stage ->
+                progress(stage)
+                    .flatMap(seen -> Silence.of(stage, seen, epoch, atMillis, workingState.millis())));
     QueryHistoryEntry.Recovery open = history.openRecovery().orElse(null);
     if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
       String causes = open.cause() + (open.cause().length() < LONGEST_TEXT ? "; " + cause : "");
@@ -79,6 +86,7 @@ final class HistoryRecorder {
     sample(run, stage, false);
     progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
     progress(stage).ifPresent(seen -> noteSealing(run, seen));
+    progress(stage).ifPresent(seen -> run.silence.ifPresent(each -> each.observe(seen, workingState.millis())));
     chargeForHandovers(run, stage);
     chargeForARestart(run, stage);
     boolean caughtUp =
@@ -93,13 +101,22 @@ final class HistoryRecorder {
       progress(stage)
           .filter(seen -> seen.epoch() == state.epoch().number())
           .ifPresent(seen -> {
+            run.silence.ifPresent(silence -> closeSooner(run, stage, seen, silence));
             if (seen.redoing()) {
-              closeRecoveries(run, seen.redoneEpoch());
+              closeRecoveries(run, epoch -> epoch < seen.redoneEpoch(), workingState.millis());
             } else {
               recovered(run);
             }
           });
     }
+  }
+
+  /** Workers pass all the time that a rewind undid, and so pass a {@link Silence} a second time. */
+  private void closeSooner(ActiveQuery run, RunningStage stage, StageProgress seen, Silence silence) {
+    silence
+        .redoneAtMillis(stage, seen, workingState.millis())
+        .ifPresent(millis ->
+            closeRecoveries(run, epoch -> epoch == silence.epoch(), Math.max(millis, run.behindUntilMillis)));
   }
 
   /** A recovery interrupts a seal without ending it, unless facts must fire again. */
@@ -125,21 +142,13 @@ final class HistoryRecorder {
     boolean redoing =
         progress(stage).filter(seen -> stage.isRedoing(seen, state.epoch().number())).isPresent();
     double copying = progress(stage).map(StageProgress::copyingPercent).orElse(0) / 100.0;
-    boolean resized = cost.followsResizing(state.all(Member.class));
-    if (!resized) {
-      cost.noteMembers(state.all(Member.class), rebalancer.moving() == 0);
-    }
-    boolean recovered = cost.hasRecovered(!open && !redoing && copying == 0);
+    cost.follow(
+        state.all(Member.class), rebalancer, open || redoing || copying > 0, workingState.millis());
     // The workers that have too many partitions are also those that copy them, so both count.
-    double pace = (1 - copying) * (resized ? 1 : 1 - rebalancer.wastedFraction());
+    double pace = (1 - copying) * (cost.isUneven() ? 1 - rebalancer.wastedFraction() : 1);
     double slowedBy = redoing ? 1 : stage.suspended() ? 0 : 1 - pace;
     cost.accrue(
-        stage.startedAtMillis(),
-        workingState.millis(),
-        open || (resized && recovered) ? 0 : slowedBy);
-    if (!resized && recovered && rebalancer.isSettled()) {
-      cost.end();
-    }
+        stage.startedAtMillis(), workingState.millis(), !open && cost.isOwed() ? slowedBy : 0);
     if (cost.isDueForSaving()) {
       saveHandoverCost(run);
     }
@@ -213,14 +222,15 @@ final class HistoryRecorder {
     run.rebuilding = false;
     run.behindUntilMillis = 0;
     run.abandonedStage = Optional.empty();
-    closeRecoveries(run, Long.MAX_VALUE);
+    run.silence = Optional.empty();
+    closeRecoveries(run, _ -> true, workingState.millis());
   }
 
-  private void closeRecoveries(ActiveQuery run, long redoneEpoch) {
+  private void closeRecoveries(ActiveQuery run, LongPredicate isRedone, long atMillis) {
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     List<QueryHistoryEntry.Recovery> recoveries =
         history.recoveries().stream()
-            .map(each -> each.epoch() < redoneEpoch ? each.redoneAt(workingState.millis()) : each)
+            .map(each -> isRedone.test(each.epoch()) ? each.redoneAt(atMillis) : each)
             .toList();
     if (!recoveries.equals(history.recoveries())) {
       workingState.put(history.withRecoveries(recoveries));
