@@ -92,9 +92,6 @@ final class ActiveQuery {
 
   long behindUntilMillis;
 
-  /** How long its stage waited for the node that was lost last. */
-  Optional<Silence> silence = Optional.empty();
-
   ActiveQuery(SubmissionEntry submission, CompletableFuture<CompiledQuery> compiled) {
     this.submission = submission;
     this.compiled = compiled;

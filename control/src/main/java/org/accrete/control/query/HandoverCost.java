@@ -51,7 +51,8 @@ final class HandoverCost {
       isUneven = true;
       isOwed = true;
     }
-    away = members.stream().filter(each -> !each.live() && !each.retired()).map(Member::id).toList();
+    away =
+        members.stream().filter(each -> !each.live() && !each.retired()).map(Member::id).toList();
     // Without the lost node, moves that make no stage quicker are only housekeeping.
     isUneven &= away.isEmpty() ? rebalancer.moving() > 0 : rebalancer.wastedFraction() > 0;
     if (isUneven || isBusy) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
@@ -63,12 +62,6 @@ final class HistoryRecorder {
     long atMillis = Math.max(faultMillis, run.submission.atMillis());
     List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
     long epoch = state.epoch().number();
-    run.silence =
-        state
-            .find(RunningStage.class, run.id())
-            .flatMap(stage ->
-                progress(stage)
-                    .flatMap(seen -> Silence.of(stage, seen, epoch, atMillis, workingState.millis())));
     QueryHistoryEntry.Recovery open = history.openRecovery().orElse(null);
     if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
       String causes = open.cause() + (open.cause().length() < LONGEST_TEXT ? "; " + cause : "");
@@ -86,7 +79,6 @@ final class HistoryRecorder {
     sample(run, stage, false);
     progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
     progress(stage).ifPresent(seen -> noteSealing(run, seen));
-    progress(stage).ifPresent(seen -> run.silence.ifPresent(each -> each.observe(seen, workingState.millis())));
     chargeForHandovers(run, stage);
     chargeForARestart(run, stage);
     boolean caughtUp =
@@ -101,22 +93,13 @@ final class HistoryRecorder {
       progress(stage)
           .filter(seen -> seen.epoch() == state.epoch().number())
           .ifPresent(seen -> {
-            run.silence.ifPresent(silence -> closeSooner(run, stage, seen, silence));
             if (seen.redoing()) {
-              closeRecoveries(run, epoch -> epoch < seen.redoneEpoch(), workingState.millis());
+              closeRecoveries(run, seen.redoneEpoch());
             } else {
               recovered(run);
             }
           });
     }
-  }
-
-  /** Workers pass all the time that a rewind undid, and so pass a {@link Silence} a second time. */
-  private void closeSooner(ActiveQuery run, RunningStage stage, StageProgress seen, Silence silence) {
-    silence
-        .redoneAtMillis(stage, seen, workingState.millis())
-        .ifPresent(millis ->
-            closeRecoveries(run, epoch -> epoch == silence.epoch(), Math.max(millis, run.behindUntilMillis)));
   }
 
   /** A recovery interrupts a seal without ending it, unless facts must fire again. */
@@ -222,15 +205,14 @@ final class HistoryRecorder {
     run.rebuilding = false;
     run.behindUntilMillis = 0;
     run.abandonedStage = Optional.empty();
-    run.silence = Optional.empty();
-    closeRecoveries(run, _ -> true, workingState.millis());
+    closeRecoveries(run, Long.MAX_VALUE);
   }
 
-  private void closeRecoveries(ActiveQuery run, LongPredicate isRedone, long atMillis) {
+  private void closeRecoveries(ActiveQuery run, long redoneEpoch) {
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     List<QueryHistoryEntry.Recovery> recoveries =
         history.recoveries().stream()
-            .map(each -> isRedone.test(each.epoch()) ? each.redoneAt(atMillis) : each)
+            .map(each -> each.epoch() < redoneEpoch ? each.redoneAt(workingState.millis()) : each)
             .toList();
     if (!recoveries.equals(history.recoveries())) {
       workingState.put(history.withRecoveries(recoveries));

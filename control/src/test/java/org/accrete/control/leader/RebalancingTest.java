@@ -184,6 +184,36 @@ class RebalancingTest extends QueryScenario {
     assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
+  /** Planned moves and new streams to cold replicas come with no fault too. */
+  @Test
+  void laterCopiesAndMovesAreNotChargedToAMachineThatStaysAway() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    recoverFor(4_000, () -> cluster.kill(3));
+    cluster.pass(30_000);
+    showCaughtUp(80);
+    cluster.pass(20_000);
+    recoverFor(10_000, () -> {});
+    cluster.pass(10_000);
+    assertEquals(4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  @Test
+  void aMachineThatReturnsLateIsStillChargedWithItsHandover() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(4_000, () -> cluster.kill(3));
+    cluster.pass(60_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    showCaughtUp(0);
+    cluster.pass(20_000);
+    recoverFor(6_000, cluster.uncheckpointed::clear);
+    assertEquals(4, cluster.owners());
+    cluster.pass(60_000);
+    assertEquals(4 + 20 / 2 + 6, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
   @Test
   void aLaterAddOrDrainIsNotChargedToACrash() {
     long query = submit(ADA, request(REACH));
