@@ -75,8 +75,10 @@ public final class ReplayProgress {
   public void rewound(long afterEpoch, int point, long pendingAgain) {
     facts.queue(afterEpoch, pendingAgain);
     fixpoints.add(afterEpoch, Math.min(1, sealingNanos));
-    nanos.add(
-        afterEpoch, undone.rewind(point) + Math.min(sealingNanos, shortSealNanos) + takenOverNanos);
+    long undoneNanos = undone.rewind(point);
+    boolean sealIsListed = undoneNanos == 0 && sealingNanos > shortSealNanos + SealLog.GAP_NANOS;
+    long unlistedNanos = sealIsListed ? SealLog.GAP_NANOS : Math.min(sealingNanos, shortSealNanos);
+    nanos.add(afterEpoch, undoneNanos + unlistedNanos + takenOverNanos);
   }
 
   /** The worker's other partitions have moved away, and taken their share of the facts along. */

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * missing is of no use, and does no harm.
  */
 public final class SealLog {
-  private static final long GAP_NANOS = 1_000_000_000L;
+  /** A listing may be so much out of date. */
+  static final long GAP_NANOS = 1_000_000_000L;
+
   private static final int ENTRIES_PER_CHUNK = 32;
 
   /**

@@ -155,10 +155,7 @@ final class LongSealTest {
   @Test
   void aCrashThatUndoesNoSealingIsSoonOver() {
     long seconds = secondsRedone(TEN_OUTPUTS, 0);
-    ExpectedFailure.of(
-        "bugs/flood-restores-slowly.md",
-        "s were reported",
-        () -> assertTrue(seconds <= 3, seconds + " s were reported"));
+    assertTrue(seconds <= 3, seconds + " s were reported");
   }
 
   /** The trouble comes when the first flood has been old, and its parts have long been built. */
