@@ -18,6 +18,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageProgress;
 
@@ -36,8 +37,8 @@ final class HandoverScheduler {
   /** A drain makes no stage quicker, but its operator waits. That is valued as such a speed-up. */
   private static final double DRAIN_GAIN = 1 / 3.0;
 
-  /** Moves that make no stage quicker would only take the network from those that are running. */
-  private static final long MILLIS_BEFORE_MOVING_BACKUPS = 60_000;
+  /** For a drain, or a node without work, where that makes no stage quicker. */
+  private static final long MILLIS_BEFORE_AWAITED_MOVES = 60_000;
 
   /** By then every owner has told its backups how far its seal has got. */
   private static final long SHORT_SEAL_MILLIS = 12_000;
@@ -59,6 +60,7 @@ final class HandoverScheduler {
 
   private boolean targetsAreBackups;
   private double speedUp = 1;
+  private boolean isAwaited;
   private boolean sawSeal;
   private boolean awaitsSeal;
   private long targetChosenAtMillis;
@@ -143,6 +145,8 @@ final class HandoverScheduler {
             .filter(replicaSet -> !hasSameHolders(replicaSet, repaired.get(replicaSet.partition())))
             .toList();
     estimateGain(repaired, live);
+    isAwaited =
+        live.stream().anyMatch(Member::draining) || !owners(repaired).containsAll(owners(target));
     targetChosenAtMillis = workingState.millis();
     targetsAreBackups = false;
     if (atOnce) {
@@ -192,12 +196,19 @@ final class HandoverScheduler {
     handOverIfWorthwhile();
   }
 
-  /** A query that is between two of its stages counts as running. */
+  /**
+   * Moves that make no stage quicker would only take the network from those that are running. A
+   * query that is between two of its stages counts as running.
+   */
   private long millisBeforeCopying() {
     if (state.count(SealedWork.class) == 0) {
       return 0;
+    } else if (speedUp > 1) {
+      return RunningStage.LONG_MILLIS;
     }
-    return speedUp == 1 ? MILLIS_BEFORE_MOVING_BACKUPS : RunningStage.LONG_MILLIS;
+    return isAwaited
+        ? MILLIS_BEFORE_AWAITED_MOVES
+        : ClusterSize.repairWaitMillis(state.view().live().size());
   }
 
   /** What the other holders have reported stays true, so this needs no new report version. */
