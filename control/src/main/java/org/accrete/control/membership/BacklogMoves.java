@@ -11,6 +11,7 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.placement.NodeSpeeds;
 import org.accrete.control.placement.OwnerSwaps;
+import org.accrete.control.placement.UsualSpeeds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
@@ -62,7 +63,7 @@ final class BacklogMoves {
   private final FullDiskExclusions fullDisks;
   private final HandoverScheduler handovers;
   private final PlannedEpochs epochs;
-  private final NodeSpeeds speeds = new NodeSpeeds();
+  private final NodeSpeeds speeds;
 
   private List<WorkerLoad> loads = List.of();
   private long lookedAtMillis;
@@ -85,7 +86,8 @@ final class BacklogMoves {
       ReplicaTracker replicaTracker,
       FullDiskExclusions fullDisks,
       HandoverScheduler handovers,
-      PlannedEpochs epochs) {
+      PlannedEpochs epochs,
+      UsualSpeeds usualSpeeds) {
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -93,6 +95,7 @@ final class BacklogMoves {
     this.fullDisks = fullDisks;
     this.handovers = handovers;
     this.epochs = epochs;
+    speeds = new NodeSpeeds(usualSpeeds);
   }
 
   void step() {

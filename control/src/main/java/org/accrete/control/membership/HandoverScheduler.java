@@ -12,6 +12,7 @@ import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.placement.Placement;
+import org.accrete.control.placement.UsualSpeeds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
@@ -70,14 +71,15 @@ final class HandoverScheduler {
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       FullDiskExclusions fullDisks,
-      PlannedEpochs epochs) {
+      PlannedEpochs epochs,
+      UsualSpeeds speeds) {
     this.epochs = epochs;
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     this.fullDisks = fullDisks;
-    usual = new UsualPlacement(state);
+    usual = new UsualPlacement(state, speeds);
     // A recovery at new addresses leaves no member live.
     if (!state.view().placement().isEmpty() && !state.view().live().isEmpty()) {
       usual.evenFor(state.view().placement(), state.view().live());

@@ -11,6 +11,7 @@ import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.placement.Placement;
+import org.accrete.control.placement.UsualSpeeds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.FixedPartitions;
@@ -58,11 +59,12 @@ public final class Rebalancer {
     this.replicaTracker = replicaTracker;
     fullDisks = new FullDiskExclusions(workingState, replicaTracker);
     plannedEpochs = new PlannedEpochs(context, workingState);
+    UsualSpeeds speeds = new UsualSpeeds();
     handovers =
-        new HandoverScheduler(context, workingState, replicaTracker, fullDisks, plannedEpochs);
+        new HandoverScheduler(context, workingState, replicaTracker, fullDisks, plannedEpochs, speeds);
     backlogMoves =
         new BacklogMoves(
-            context, workingState, replicaTracker, fullDisks, handovers, plannedEpochs);
+            context, workingState, replicaTracker, fullDisks, handovers, plannedEpochs, speeds);
     checkpointSearch =
         new CheckpointSearch(workingState, fullDisks, handovers::intendedOwner, this::moveTo);
   }

@@ -2,6 +2,7 @@ package org.accrete.control.membership;
 
 import java.util.List;
 import org.accrete.control.placement.Placement;
+import org.accrete.control.placement.UsualSpeeds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
@@ -38,10 +39,12 @@ final class UsualPlacement {
   }
 
   private final Catalogue state;
+  private final UsualSpeeds speeds;
   private List<Share> shares = List.of();
   private List<ReplicaSet> usual = List.of();
 
-  UsualPlacement(Catalogue state) {
+  UsualPlacement(Catalogue state, UsualSpeeds speeds) {
+    this.speeds = speeds;
     this.state = state;
   }
 
@@ -60,7 +63,7 @@ final class UsualPlacement {
                   .withCold(usual.get(each.partition()).cold()))
           .toList();
     }
-    List<ReplicaSet> even = Placement.balanced(now, eligible);
+    List<ReplicaSet> even = Placement.balanced(now, eligible, speeds);
     if (eligible.size() >= shares.size() || eligible.size() == state.count(Member.class)) {
       remember(even, eligible);
     }

@@ -67,6 +67,7 @@ public final class NodeSpeeds {
     }
   }
 
+  private final UsualSpeeds usualSpeeds;
   private final Map<NodeId, History> histories = new HashMap<>();
   private final Map<List<Integer>, WorkerLoad> lastLoads = new HashMap<>();
 
@@ -76,6 +77,11 @@ public final class NodeSpeeds {
   private int noisyLooks;
   private Map<NodeId, Work> lastWork = Map.of();
   private final Map<NodeId, Integer> stalledLooks = new HashMap<>();
+
+  /** Also keeps that longer record up to date. */
+  public NodeSpeeds(UsualSpeeds usualSpeeds) {
+    this.usualSpeeds = usualSpeeds;
+  }
 
   /** Whether the typical worker has taken enough steps since the last look to judge it by. */
   public boolean hasEnoughNews(List<WorkerLoad> loads) {
@@ -132,6 +138,7 @@ public final class NodeSpeeds {
           changes.accept(Math.abs(log - past.last));
         }
         past.add(log);
+        usualSpeeds.add(node, slowness);
       } else if (done.busyShare() >= BACKLOGGED) {
         stalledLooks.merge(node, 1, Integer::sum);
         histories.remove(node);

@@ -2,10 +2,8 @@ package org.accrete.control.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.control.state.Member;
@@ -20,30 +18,12 @@ final class OwnerBalancer {
   private final List<NodeId> owners;
 
   /** How many partitions each node owns beyond its share; negative if it is short. */
-  private final Map<NodeId, Integer> surplus = new TreeMap<>();
+  private final Map<NodeId, Integer> surplus;
 
-  OwnerBalancer(List<ReplicaSet> placement, List<Member> willing) {
+  OwnerBalancer(List<ReplicaSet> placement, List<Member> willing, UsualSpeeds speeds) {
     this.placement = placement;
     this.owners = new ArrayList<>(placement.stream().map(ReplicaSet::owner).toList());
-    owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
-    long capacity = willing.stream().mapToLong(node -> node.identity().workers()).sum();
-    Map<NodeId, Double> loadWithOneMore = new HashMap<>();
-    int left = placement.size();
-    for (Member node : willing) {
-      int workers = node.identity().workers();
-      int share = (int) ((long) placement.size() * workers / capacity);
-      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / workers);
-      surplus.merge(node.id(), -share, Integer::sum);
-      left -= share;
-    }
-    willing.stream()
-        .map(Member::id)
-        .sorted(
-            Comparator.<NodeId, Double>comparing(loadWithOneMore::get)
-                .thenComparingInt(node -> -surplus(node)))
-        .limit(left)
-        .toList()
-        .forEach(node -> surplus.merge(node, -1, Integer::sum));
+    surplus = OwnerShares.surplusOf(placement, willing, speeds);
   }
 
   /** By partition. */

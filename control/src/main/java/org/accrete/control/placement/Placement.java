@@ -137,8 +137,9 @@ public final class Placement {
   }
 
   /** An even placement, one backup each, that keeps as much of the given one as it can. */
-  public static List<ReplicaSet> balanced(List<ReplicaSet> placement, List<Member> live) {
-    List<NodeId> owners = new OwnerBalancer(placement, willing(live)).owners();
+  public static List<ReplicaSet> balanced(
+      List<ReplicaSet> placement, List<Member> live, UsualSpeeds speeds) {
+    List<NodeId> owners = new OwnerBalancer(placement, willing(live), speeds).owners();
     ReplicaCounts counts = ReplicaCounts.withSlack(live, placement.size());
     owners.forEach(counts::countOwner);
     List<ReplicaSet> balanced = new ArrayList<>();

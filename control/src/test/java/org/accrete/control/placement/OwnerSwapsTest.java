@@ -24,7 +24,7 @@ class OwnerSwapsTest {
   // The three coordinators would have only a token share.
   private final List<Member> members = Members.of(203, 1, 2).subList(3, 203);
   private final List<ReplicaSet> placement = Placement.fresh(1200, members);
-  private final NodeSpeeds speeds = new NodeSpeeds();
+  private final NodeSpeeds speeds = new NodeSpeeds(new UsualSpeeds());
   private List<WorkerLoad> loads = new ArrayList<>();
 
   /** The nodes whose steps have other than a hundred rows. */

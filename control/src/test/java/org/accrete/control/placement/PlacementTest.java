@@ -107,7 +107,7 @@ class PlacementTest {
     for (List<Member> members :
         List.of(
             Members.of(1, 1, 2), Members.of(4, 1, 4), Members.of(7, 3, 1), Members.of(200, 1, 2))) {
-      assertEquals(fresh(members), Placement.balanced(fresh(members), members));
+      assertEquals(fresh(members), Placement.balanced(fresh(members), members, new UsualSpeeds()));
     }
   }
 
@@ -116,7 +116,7 @@ class PlacementTest {
     List<Member> members = Members.of(6, 1, 2);
     List<ReplicaSet> before = Placement.fresh(60, members.subList(0, 5));
     List<ReplicaSet> changed =
-        Placement.balanced(before, members).stream()
+        Placement.balanced(before, members, new UsualSpeeds()).stream()
             .filter(replicaSet ->
                 !replicaSet.owner().equals(before.get(replicaSet.partition()).owner()))
             .toList();
@@ -129,7 +129,7 @@ class PlacementTest {
     List<Member> members = Members.of(8, 2, 1);
     List<NodeId> last = List.of(members.getLast().id());
     List<ReplicaSet> after =
-        Placement.balanced(Placement.fresh(56, members.subList(0, 7)), members);
+        Placement.balanced(Placement.fresh(56, members.subList(0, 7)), members, new UsualSpeeds());
     long backed = after.stream().filter(replicaSet -> replicaSet.backups().equals(last)).count();
     assertTrue(Math.abs(backed - 7) <= 2, "it backs " + backed);
   }
@@ -139,7 +139,7 @@ class PlacementTest {
     List<Member> members = Members.of(16, 1, 2);
     NodeId back = members.getFirst().id();
     List<ReplicaSet> before = fresh(members);
-    List<ReplicaSet> after = Placement.balanced(repaired(before, members.subList(1, 16)), members);
+    List<ReplicaSet> after = Placement.balanced(repaired(before, members.subList(1, 16)), members, new UsualSpeeds());
     assertEquals(6, after.stream().filter(replicaSet -> replicaSet.owner().equals(back)).count());
     for (ReplicaSet replicaSet : after) {
       assertEquals(
@@ -153,7 +153,7 @@ class PlacementTest {
     List<Member> members = new ArrayList<>(Members.of(4, 1, 2));
     List<ReplicaSet> before = fresh(members);
     members.set(0, members.getFirst().withDraining(true));
-    for (ReplicaSet replicaSet : Placement.balanced(before, members)) {
+    for (ReplicaSet replicaSet : Placement.balanced(before, members, new UsualSpeeds())) {
       assertFalse(replicaSet.holders().contains(members.getFirst().id()));
       assertEquals(2, view(members).hosts(replicaSet.holders().stream()));
     }
@@ -171,7 +171,7 @@ class PlacementTest {
       List<Member> members = Members.of(nodes, 1, 1);
       List<ReplicaSet> fresh = fresh(members);
       List<ReplicaSet> returned =
-          Placement.balanced(repaired(fresh, members.subList(1, nodes)), members);
+          Placement.balanced(repaired(fresh, members.subList(1, nodes)), members, new UsualSpeeds());
       for (List<ReplicaSet> placement : List.of(fresh, returned)) {
         for (NodeId node : Members.ids(0, 1, 2)) {
           assertTrue(
@@ -199,7 +199,7 @@ class PlacementTest {
   @Test
   void aClusterThatGrowsTakesItsCoordinatorsPartitionsAway() {
     List<Member> members = Members.of(100, 1, 2);
-    List<ReplicaSet> grown = Placement.balanced(fresh(members.subList(0, 90)), members);
+    List<ReplicaSet> grown = Placement.balanced(fresh(members.subList(0, 90)), members, new UsualSpeeds());
     for (NodeId node : Members.ids(0, 1, 2)) {
       assertTrue(grown.stream().noneMatch(each -> each.allHolders().contains(node)));
     }
@@ -215,7 +215,7 @@ class PlacementTest {
   private static boolean isWorthAnEpoch(int nodes, int returning) {
     List<Member> members = Members.of(nodes, 1, 1);
     List<ReplicaSet> now = repaired(fresh(members), members.subList(0, nodes - returning));
-    return Placement.isWorthAnEpoch(now, Placement.balanced(now, members), members);
+    return Placement.isWorthAnEpoch(now, Placement.balanced(now, members, new UsualSpeeds()), members);
   }
 
   private static List<ReplicaSet> fresh(List<Member> members) {
