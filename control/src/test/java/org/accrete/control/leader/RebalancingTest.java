@@ -10,6 +10,7 @@ import java.util.Map;
 import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
@@ -286,6 +287,23 @@ class RebalancingTest extends QueryScenario {
     cluster.uncheckpointed.clear();
     cluster.pass(39_000);
     assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void amongManyNodesBackupsAreEvenedOutFiveMinutesAfterALoss() {
+    cluster.partitions = 0;
+    RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
+    Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
+    cluster.pass(20_000);
+    submit(ADA, request(REACH));
+    cluster.pass(20_000);
+    cluster.kill(10);
+    cluster.pass(1_000);
+    long reportVersion = cluster.state().epoch().reportVersion();
+    cluster.pass(290_000);
+    assertEquals(reportVersion, cluster.state().epoch().reportVersion());
+    cluster.pass(20_000);
+    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
   }
 
   private void restartNode() {
