@@ -61,7 +61,8 @@ public final class Rebalancer {
     plannedEpochs = new PlannedEpochs(context, workingState);
     UsualSpeeds speeds = new UsualSpeeds();
     handovers =
-        new HandoverScheduler(context, workingState, replicaTracker, fullDisks, plannedEpochs, speeds);
+        new HandoverScheduler(
+            context, workingState, replicaTracker, fullDisks, plannedEpochs, speeds);
     backlogMoves =
         new BacklogMoves(
             context, workingState, replicaTracker, fullDisks, handovers, plannedEpochs, speeds);

@@ -139,7 +139,8 @@ class PlacementTest {
     List<Member> members = Members.of(16, 1, 2);
     NodeId back = members.getFirst().id();
     List<ReplicaSet> before = fresh(members);
-    List<ReplicaSet> after = Placement.balanced(repaired(before, members.subList(1, 16)), members, new UsualSpeeds());
+    List<ReplicaSet> after =
+        Placement.balanced(repaired(before, members.subList(1, 16)), members, new UsualSpeeds());
     assertEquals(6, after.stream().filter(replicaSet -> replicaSet.owner().equals(back)).count());
     for (ReplicaSet replicaSet : after) {
       assertEquals(
@@ -171,7 +172,8 @@ class PlacementTest {
       List<Member> members = Members.of(nodes, 1, 1);
       List<ReplicaSet> fresh = fresh(members);
       List<ReplicaSet> returned =
-          Placement.balanced(repaired(fresh, members.subList(1, nodes)), members, new UsualSpeeds());
+          Placement.balanced(
+              repaired(fresh, members.subList(1, nodes)), members, new UsualSpeeds());
       for (List<ReplicaSet> placement : List.of(fresh, returned)) {
         for (NodeId node : Members.ids(0, 1, 2)) {
           assertTrue(
@@ -199,7 +201,8 @@ class PlacementTest {
   @Test
   void aClusterThatGrowsTakesItsCoordinatorsPartitionsAway() {
     List<Member> members = Members.of(100, 1, 2);
-    List<ReplicaSet> grown = Placement.balanced(fresh(members.subList(0, 90)), members, new UsualSpeeds());
+    List<ReplicaSet> grown =
+        Placement.balanced(fresh(members.subList(0, 90)), members, new UsualSpeeds());
     for (NodeId node : Members.ids(0, 1, 2)) {
       assertTrue(grown.stream().noneMatch(each -> each.allHolders().contains(node)));
     }
@@ -215,7 +218,8 @@ class PlacementTest {
   private static boolean isWorthAnEpoch(int nodes, int returning) {
     List<Member> members = Members.of(nodes, 1, 1);
     List<ReplicaSet> now = repaired(fresh(members), members.subList(0, nodes - returning));
-    return Placement.isWorthAnEpoch(now, Placement.balanced(now, members, new UsualSpeeds()), members);
+    return Placement.isWorthAnEpoch(
+        now, Placement.balanced(now, members, new UsualSpeeds()), members);
   }
 
   private static List<ReplicaSet> fresh(List<Member> members) {

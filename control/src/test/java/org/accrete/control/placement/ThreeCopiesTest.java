@@ -59,7 +59,9 @@ class ThreeCopiesTest {
     List<Member> rest = members.subList(0, 199);
 
     assertTrue(copysets(placement) <= mostCopysets, copysets(placement) + " copysets");
-    assertTrue(copysets(Placement.balanced(repaired(placement, rest), rest, new UsualSpeeds())) <= mostCopysets);
+    assertTrue(
+        copysets(Placement.balanced(repaired(placement, rest), rest, new UsualSpeeds()))
+            <= mostCopysets);
     Map<NodeId, Long> held =
         placement.stream()
             .flatMap(each -> each.allHolders().stream())
@@ -97,7 +99,8 @@ class ThreeCopiesTest {
     List<Member> members = Members.inRacks(Members.of(9, 1, 1), 3, 3);
     List<ReplicaSet> repaired = repaired(fresh(Members.of(9, 1, 1)), members);
 
-    for (List<ReplicaSet> placement : List.of(repaired, Placement.balanced(repaired, members, new UsualSpeeds()))) {
+    for (List<ReplicaSet> placement :
+        List.of(repaired, Placement.balanced(repaired, members, new UsualSpeeds()))) {
       for (ReplicaSet each : placement) {
         assertEquals(
             2, labels(each.holders().subList(0, 2), members, Member::failureDomain).size());
@@ -112,7 +115,9 @@ class ThreeCopiesTest {
     List<ReplicaSet> before = fresh(members.subList(0, 5));
     members.set(0, members.getFirst().withDraining(true));
     List<NodeId> cold =
-        Placement.balanced(before, members, new UsualSpeeds()).stream().flatMap(each -> each.cold().stream()).toList();
+        Placement.balanced(before, members, new UsualSpeeds()).stream()
+            .flatMap(each -> each.cold().stream())
+            .toList();
 
     assertEquals(before.size(), cold.size());
     assertFalse(cold.contains(Members.id(0)));

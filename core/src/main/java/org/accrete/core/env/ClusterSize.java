@@ -36,8 +36,8 @@ public final class ClusterSize {
   }
 
   /**
-   * For how long after one loss the copying that can wait yields to running stages. Among few
-   * nodes all share it, so it costs a query no more than it would cost the next.
+   * For how long after one loss the copying that can wait yields to running stages. Among few nodes
+   * all share it, so it costs a query no more than it would cost the next.
    */
   public static long repairWaitMillis(int nodes) {
     return isLarge(nodes) ? 300_000 : 60_000;

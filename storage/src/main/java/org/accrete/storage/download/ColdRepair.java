@@ -85,7 +85,8 @@ final class ColdRepair {
     up = view.manifest().hosts().keySet();
     long lost = before.stream().filter(node -> !up.contains(node)).count();
     if (lost > 0) {
-      boolean hasSlack = lost == 1 && missing.isEmpty() && !followsLoss(nowNanos, RUN_OF_LOSSES_NANOS);
+      boolean hasSlack =
+          lost == 1 && missing.isEmpty() && !followsLoss(nowNanos, RUN_OF_LOSSES_NANOS);
       waiting =
           hasSlack
               ? view.manifest().irreplaceable().stream()
