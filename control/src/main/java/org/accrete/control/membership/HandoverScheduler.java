@@ -19,7 +19,6 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
-import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageProgress;
 
@@ -38,8 +37,8 @@ final class HandoverScheduler {
   /** A drain makes no stage quicker, but its operator waits. That is valued as such a speed-up. */
   private static final double DRAIN_GAIN = 1 / 3.0;
 
-  /** For a drain, or a node without work, where that makes no stage quicker. */
-  private static final long MILLIS_BEFORE_AWAITED_MOVES = 60_000;
+  /** Moves that make no stage quicker would only take the network from those that are running. */
+  private static final long MILLIS_BEFORE_MOVING_BACKUPS = 60_000;
 
   /** By then every owner has told its backups how far its seal has got. */
   private static final long SHORT_SEAL_MILLIS = 12_000;
@@ -53,6 +52,7 @@ final class HandoverScheduler {
   private final PlannedEpochs epochs;
   private final HandoverPolicy policy = new HandoverPolicy();
   private final StageAges ages = new StageAges();
+  private final DeferredEvening deferral = new DeferredEvening();
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
 
@@ -61,7 +61,6 @@ final class HandoverScheduler {
 
   private boolean targetsAreBackups;
   private double speedUp = 1;
-  private boolean isAwaited;
   private boolean sawSeal;
   private boolean awaitsSeal;
   private long targetChosenAtMillis;
@@ -121,6 +120,11 @@ final class HandoverScheduler {
         target.stream().map(aim -> aim.partition() == placed.partition() ? placed : aim).toList();
   }
 
+  /** As {@link DeferredEvening#letsRest}. */
+  boolean letsRest(NodeId node) {
+    return deferral.letsRest(node, fullDisks.eligible());
+  }
+
   long targetChosenAtMillis() {
     return targetChosenAtMillis;
   }
@@ -141,14 +145,14 @@ final class HandoverScheduler {
     policy.membersChanged();
     if (moving.isEmpty()) {
       policy.beginWaiting(workingState.millis());
+      deferral.beginWaiting(workingState.millis());
     }
     moving =
         target.stream()
             .filter(replicaSet -> !hasSameHolders(replicaSet, repaired.get(replicaSet.partition())))
             .toList();
     estimateGain(repaired, live);
-    isAwaited =
-        live.stream().anyMatch(Member::draining) || !owners(repaired).containsAll(owners(target));
+    deferral.aim(repaired, target, live);
     targetChosenAtMillis = workingState.millis();
     targetsAreBackups = false;
     if (atOnce) {
@@ -198,19 +202,14 @@ final class HandoverScheduler {
     handOverIfWorthwhile();
   }
 
-  /**
-   * Moves that make no stage quicker would only take the network from those that are running. A
-   * query that is between two of its stages counts as running.
-   */
+  /** A query that is between two of its stages counts as running. */
   private long millisBeforeCopying() {
     if (state.count(SealedWork.class) == 0) {
       return 0;
-    } else if (speedUp > 1) {
-      return RunningStage.LONG_MILLIS;
     }
-    return isAwaited
-        ? MILLIS_BEFORE_AWAITED_MOVES
-        : ClusterSize.repairWaitMillis(state.view().live().size());
+    return Math.max(
+        speedUp == 1 ? MILLIS_BEFORE_MOVING_BACKUPS : RunningStage.LONG_MILLIS,
+        deferral.millisAfter(targetChosenAtMillis));
   }
 
   /** What the other holders have reported stays true, so this needs no new report version. */
@@ -321,7 +320,7 @@ final class HandoverScheduler {
     estimateGain(state.view().placement(), state.view().live());
   }
 
-  private static Set<NodeId> owners(List<ReplicaSet> placement) {
+  static Set<NodeId> owners(List<ReplicaSet> placement) {
     return placement.stream().map(ReplicaSet::owner).collect(Collectors.toSet());
   }
 

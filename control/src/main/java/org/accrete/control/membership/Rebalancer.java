@@ -274,6 +274,11 @@ public final class Rebalancer {
     }
   }
 
+  /** A node that had given up its partitions for being sick is well again. */
+  void recovered(NodeId node) {
+    eligibleChanged(!handovers.letsRest(node));
+  }
+
   private List<NodeId> owners() {
     return state.view().placement().stream().map(ReplicaSet::owner).toList();
   }

@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -291,6 +292,34 @@ class RebalancingTest extends QueryScenario {
 
   @Test
   void amongManyNodesBackupsAreEvenedOutFiveMinutesAfterALoss() {
+    loseOneOfManyBesideAQuery();
+    long reportVersion = cluster.state().epoch().reportVersion();
+    cluster.pass(290_000);
+    assertEquals(reportVersion, cluster.state().epoch().reportVersion());
+    cluster.pass(20_000);
+    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
+  }
+
+  @Test
+  void aFurtherLossDoesNotProlongThatWait() {
+    loseOneOfManyBesideAQuery();
+    cluster.pass(200_000);
+    cluster.kill(20);
+    long reportVersion = cluster.state().epoch().reportVersion();
+    cluster.pass(110_000);
+    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
+  }
+
+  @Test
+  void aNodeThatJoinsManyDoesNotWaitThatLong() {
+    loseOneOfManyBesideAQuery();
+    cluster.start(Members.of(33, 1, 2).get(10).identity());
+    cluster.kill(20);
+    cluster.pass(100_000);
+    assertFalse(cluster.state().view().ownedBy(Members.id(10)).isEmpty());
+  }
+
+  private void loseOneOfManyBesideAQuery() {
     cluster.partitions = 0;
     RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
     Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
@@ -299,11 +328,6 @@ class RebalancingTest extends QueryScenario {
     cluster.pass(20_000);
     cluster.kill(10);
     cluster.pass(1_000);
-    long reportVersion = cluster.state().epoch().reportVersion();
-    cluster.pass(290_000);
-    assertEquals(reportVersion, cluster.state().epoch().reportVersion());
-    cluster.pass(20_000);
-    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
   }
 
   private void restartNode() {
