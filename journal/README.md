@@ -69,7 +69,8 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
 | [sick nodes](decisions/sick-nodes.md) † | Finding slow and hung processors, disks and links by speed tests |
 | [moves by backlog](decisions/moves-by-backlog.md) | Moving partitions from slow machines in mid-stage, and draining first |
-| [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait up to a minute after a loss |
+| [after a loss among many](decisions/after-a-loss-among-many.md) | Repair and evening out wait for queries, and slow machines get no extra partition |
+| [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait for running queries after a loss |
 | [overload](decisions/overload.md) | Where one core goes when the load is too much and nodes keep crashing |
 
 | storage and memory | |

@@ -19,3 +19,5 @@ A backup never waits, so a partition that is down to one copy gets its second at
 In the drill `THIRD_COPIES_WAIT_FOR_A_SWEEP`, under 1% of the input is now copied during the recovery. **The gain in seconds has not been measured on machines.**
 
 On machines the wait at first [ended between two stages](cost-of-a-loss.md).
+
+From 20 nodes on, the wait is now [five minutes](after-a-loss-among-many.md).
