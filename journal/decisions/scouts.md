@@ -66,4 +66,4 @@ An offer of 8.75 bytes is sent twice, since a layer's frames would be 7 KB witho
 
 ## Tests
 
-The simulator's graphs are too small to have scouts. With the threshold taken out by hand, the drills of floods passed on ten seeds or more each. On real processes, the answer was exact with a node killed 0.1, 1.6 and 4.2 s into the flood, the last time the leader.
+The simulator's graphs are too small to have scouts. `ScoutsTest` kills a real node in such a flood. With the threshold taken out by hand, the drills of floods passed on ten seeds or more each. On real processes, the answer was exact with a node killed 0.1, 1.6 and 4.2 s into the flood, the last time the leader.
