@@ -2,7 +2,7 @@
 
 **Decision.** A large flood first begins eight cells in each partition, its *scouts*, and no others while those multiply. Each partition unites the scouts that meet in it, and gives new vertices their root.
 
-**No time on this page is from 200 machines.** We expect the realistic graph's components to take 120 to 150 s there, so the target of twice [the limit](#the-limits) is missed.
+**The target of twice [the limit](#the-limits) is missed by far.** [One run on very noisy machines](#what-200-machines-showed) took 453 s with two losses, against a limit of 14. We had expected 120 to 150.
 
 ## The problem
 
@@ -37,10 +37,23 @@ On 50 million edges of the deep forest, the query took 6.7, 6.3 and 6.5 s withou
 The planner now also counts a flooded contact as 100 partitions' broadcast rows, where it counted 40. So 4.4 billion contacts are filtered, and not grouped, if the scouts fail. That is counted and not measured:
 [at `4719ff91`](../runs/where-the-time-goes-at-4719ff91.md#the-phases) the later floods took about 140 ns of the whole cluster for a contact, and a broadcast row now takes about 160.
 
-## What failed
+## What 200 machines showed
 
-- We began the other centres at an eighth of the width, and not a 256th, to save fifteen waves on a forest. It gained no time here, and left 1.10 to 1.25 million contacts against 1.03 to 1.13. It came with the commit "Begin a large flood with a few scouts, and unite them in each partition", and is in the figures above. It was then taken out.
-- A second round of scouts, or more of them, was counted and not built. The next section says why.
+The build had the scouts, and 197 machines that lost a quarter of their time to other tenants. One went silent as the query began, and another was stopped at 60 s. The answer was exact, and the cells were broadcast.
+
+| stage | seconds | MB sent by each machine | where the time went |
+| --- | --- | --- | --- |
+| the flood | 338 | 2,630 | A quarter was waiting for credit from the slowest machines. The loss repeated 12 billion joins. For 30 s between the scouts and the other centres, hardly anything was joined. |
+| best seeds | 80 | 880 | Half of the machines had finished after 47 s. The slowest began its scan after about 70. |
+| the answer | 35 | 990 | |
+
+Two changes answer that, and **neither was timed on such machines.**
+
+- **From 64 million contacts on, and three for each cell, an eighth of them filter the rest.** The few cells of the first layers have most contacts, so a thin sample connects them.
+  With that size lowered, two runs on 60 million edges in 500 layers went from 458,000 and 451,000 contacts to 194,000 and 173,000. So each node reads half as many, the sample included. On four nodes the two further stages cost more than that saves.
+  If the contacts are spread evenly, the round drops few and is not repeated.
+- **The other centres begin at a sixteenth of the width,** and not a 256th, which by count spares twelve waves. We could not tell how much of the 30 s was those waves, and how much a slow machine's backlog.
+  On the forest this leaves 1.08 to 1.21 million contacts, against 1.03 to 1.13. An eighth, which the table above has, left 1.10 to 1.25 million. Neither gains time on four nodes.
 
 ## The limits
 
@@ -57,8 +70,9 @@ An offer of 8.75 bytes is sent twice, since a layer's frames would be 7 KB witho
 
 ## What stands in the way
 
-- **The first layers.** No scout lies above them, so they are flooded as before. With 575,000 vertices in a layer they left 8 contacts for each. At full size that is 115 to 145 million, and the isolated paths add 30 million. All of those are broadcast, as a forest's are.
-  Eight times the scouts would spare perhaps two layers of nine, and add up to 90 million contacts among themselves.
+- **The slowest machine.** It must merge all offers to its vertices, and its credit holds up every sender. Only moving its partitions helps.
+- **The first layers.** No scout lies above them, so they are flooded as before. With 575,000 vertices in a layer they left 8 contacts for each. At full size that is 115 to 145 million, and the isolated paths add 30 million.
+  Eight times the scouts would spare perhaps two layers of nine, and add up to 90 million contacts among themselves. That was counted, and not built.
 - **An epoch before the scouts have begun** leaves the flood without them, since only the first attempt's numbers are known to all partitions. A node that was killed 0.1 s into the flood left 45 million contacts, and an exact answer.
 - **The flood's profile is flat.** No method has 4% of the samples, and finding keys has 11% in all.
 - **The deep forest gains nothing.** In the search for its best seeds, the slowest of 200 machines united the contacts for about 34 s on one thread, and scanned for 11. Two threads could number the cells only if each root's number were found by another cache miss.

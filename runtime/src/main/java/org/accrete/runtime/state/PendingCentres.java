@@ -31,6 +31,9 @@ public final class PendingCentres implements PendingFacts {
    */
   private static final double FIRST_ADMISSION = 1.0 / 256;
 
+  /** Scouts have had that chance, and among many machines each wave takes long. */
+  private static final double ADMISSION_AFTER_SCOUTS = 1.0 / 16;
+
   /** A wave is not worth waiting for to admit fewer. */
   private static final int FEWEST_ADMITTED = 16;
 
@@ -64,7 +67,7 @@ public final class PendingCentres implements PendingFacts {
   private int made;
   private int taken;
   private int admitted;
-  private double nextShare = FIRST_ADMISSION;
+  private double nextShare;
   private boolean hasBeenShort;
 
   /** The {@code attempt} is the number of the last rewind. */
@@ -77,6 +80,7 @@ public final class PendingCentres implements PendingFacts {
     keys = cells.index.map(IndexKeys::count).orElse(0);
     cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
     cells.setNumbering(size, partition);
+    nextShare = size.scouts() > 0 ? ADMISSION_AFTER_SCOUTS : FIRST_ADMISSION;
   }
 
   /**
@@ -89,7 +93,7 @@ public final class PendingCentres implements PendingFacts {
     long shortfall = wanted - cells.pending().count() - (isDue() ? admitted : 0);
     hasBeenShort |= isShortOfWork;
     if (isScouting()) {
-      admitted = size.scouts() - made;
+      admitted = attempt.getAsInt() == 0 ? size.scouts() - made : 0;
     } else if (!isShortOfWork) {
       nextShare = Math.clamp(nextShare / 2, FIRST_ADMISSION, LARGE_ADMISSION);
     } else if (admitted <= 0) {
@@ -101,7 +105,7 @@ public final class PendingCentres implements PendingFacts {
   }
 
   private boolean isScouting() {
-    return !hasBeenShort && size.scouts() > 0 && attempt.getAsInt() == 0;
+    return !hasBeenShort && size.scouts() > 0;
   }
 
   @Override

@@ -36,6 +36,17 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
   /** The sample is broadcast twice, so with fewer for each cell a round would save nothing. */
   private static final int MOST_KEPT_PER_CELL = 6;
 
+  /**
+   * With fewer, a few large cells may still have most contacts, and a thin sample connects those.
+   * That is tried from so many for each cell, if every node would take long to read them all.
+   */
+  private static final int MOST_KEPT_PER_CELL_IF_LARGE = 3;
+
+  /** A node fetches and unites so many in twice the time of a round's two stages. */
+  private static final long LARGE_CONTACTS = 64_000_000;
+
+  private static final int CONTACTS_PER_THIN_SAMPLE = 8;
+
   private static final List<String> NAMES =
       List.of("cell", "other_cell", "position", "component", "other_component");
   private static final List<Integer> ENDS = List.of(0, 1);
@@ -51,7 +62,7 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
   }
 
   private Optional<RelationStats> need(RelationStats contacts, int round) {
-    if (!areMany(contacts.rows())) {
+    if (!areMany(contacts.rows()) && !areLarge(contacts.rows(), cells)) {
       return Optional.of(contacts);
     }
     ComponentsProblem named = problem.named("round" + round);
@@ -78,9 +89,16 @@ record ContactFiltering(Worklist worklist, ComponentsProblem problem, double cel
         && contacts > context.thresholds().requiredRatio(MOST_KEPT_PER_CELL) * cells;
   }
 
+  static boolean areLarge(long contacts, double cells) {
+    return contacts > LARGE_CONTACTS && contacts > MOST_KEPT_PER_CELL_IF_LARGE * cells;
+  }
+
   /** It goes by position, so a pair of cells that meets often is the likelier to be in it. */
   private void sample(StageBuilder stage, RelationStats contacts, String name) {
-    long step = Math.max(2, (long) ((double) contacts.rows() / (SAMPLED_PER_CELL * cells)));
+    long step =
+        areMany(contacts.rows())
+            ? Math.max(2, (long) ((double) contacts.rows() / (SAMPLED_PER_CELL * cells)))
+            : CONTACTS_PER_THIN_SAMPLE;
     Expression remainder =
         Expressions.numeric(ScalarOperator.MODULO, register(Source.Contacts.POSITION), step);
     pipe(

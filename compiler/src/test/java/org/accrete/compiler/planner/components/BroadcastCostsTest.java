@@ -40,6 +40,13 @@ final class BroadcastCostsTest {
     assertTrue(on(200, 6, Type.NUMBER).pays(12.9e9, 81e6, 4.4e9, 6 * 81e6));
   }
 
+  @Test
+  void aThinSampleIsTriedOnlyIfManyMillionsOfContactsMustBeRedundant() {
+    assertTrue(ContactFiltering.areLarge(160_000_000, 41e6));
+    assertFalse(ContactFiltering.areLarge(190_000_000, 191e6));
+    assertFalse(ContactFiltering.areLarge(1_600_000, 410e3));
+  }
+
   private static int width(BroadcastCosts costs, int nodes) {
     return costs.sizeFor(nodes * VERTICES_PER_NODE).keysPerFirstCentre();
   }
