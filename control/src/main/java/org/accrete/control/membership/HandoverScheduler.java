@@ -98,6 +98,10 @@ final class HandoverScheduler {
     return moving.isEmpty() ? 0 : 1 - 1 / speedUp;
   }
 
+  boolean isDeferred() {
+    return !moving.isEmpty() && deferral.millisAfter(workingState.millis()) > 0;
+  }
+
   long epochCostMillis() {
     policy.setGenerationMillis(meanGenerationMillis(state.all(RunningStage.class)));
     return (long) policy.costOfAnEpoch();

@@ -210,6 +210,11 @@ public final class Rebalancer {
     return handovers.wastedFraction();
   }
 
+  /** Whether evening out would gain the running stages so little that it waits for them. */
+  public boolean isDeferred() {
+    return handovers.isDeferred();
+  }
+
   /** What an epoch would cost the running stages, if the new owners had their checkpoints. */
   long epochCostMillis() {
     return handovers.epochCostMillis();

@@ -8,12 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
@@ -291,6 +293,20 @@ class RebalancingTest extends QueryScenario {
   }
 
   @Test
+  void aFaultIsNotChargedWhileEveningOutIsDeferred() {
+    long query = submitAmongMany();
+    DiskUsage full = new DiskUsage(1 << 20, 0, Optional.of("it is full"));
+    cluster.unusualDisks.put(Members.id(10), full);
+    cluster.pass(30_000);
+    showCaughtUp(0);
+    cluster.pass(10_000);
+    double lost = cluster.status(query).recoveries().getFirst().lostSeconds();
+    showCaughtUp(80);
+    cluster.pass(20_000);
+    assertEquals(lost, cluster.status(query).recoveries().getFirst().lostSeconds());
+  }
+
+  @Test
   void amongManyNodesBackupsAreEvenedOutFiveMinutesAfterALoss() {
     loseOneOfManyBesideAQuery();
     long reportVersion = cluster.state().epoch().reportVersion();
@@ -320,14 +336,19 @@ class RebalancingTest extends QueryScenario {
   }
 
   private void loseOneOfManyBesideAQuery() {
+    submitAmongMany();
+    cluster.kill(10);
+    cluster.pass(1_000);
+  }
+
+  private long submitAmongMany() {
     cluster.partitions = 0;
     RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
     Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
     cluster.pass(20_000);
-    submit(ADA, request(REACH));
+    long query = submit(ADA, request(REACH));
     cluster.pass(20_000);
-    cluster.kill(10);
-    cluster.pass(1_000);
+    return query;
   }
 
   private void restartNode() {
