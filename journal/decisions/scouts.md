@@ -47,7 +47,9 @@ The build had the scouts, and 197 machines that lost a quarter of their time to 
 | best seeds | 80 | 880 | Half of the machines had finished after 47 s. The slowest began its scan after about 70. |
 | the answer | 35 | 990 | |
 
-Two changes answer that, and **neither was timed on such machines.**
+**The query reported 223 s lost for the second loss, where 60 are promised.** A loss is reported until the slowest worker has fired its share again. Meanwhile the flood went from 5 to 12 billion vertices, so the true cost is less, but no run without a loss says by how much.
+
+Two changes answer the rest, and **neither was timed on such machines.**
 
 - **From 64 million contacts on, and three for each cell, an eighth of them filter the rest.** The few cells of the first layers have most contacts, so a thin sample connects them.
   With that size lowered, two runs on 60 million edges in 500 layers went from 458,000 and 451,000 contacts to 194,000 and 173,000. So each node reads half as many, the sample included. On four nodes the two further stages cost more than that saves.

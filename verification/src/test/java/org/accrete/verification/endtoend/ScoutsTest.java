@@ -24,7 +24,9 @@ class ScoutsTest {
       throws Exception {
     GeneratorSpec graph = new GeneratorSpec("realistic-graph", 1, ROWS, Map.of());
     OutputDigest expected =
-        ConstructedAnswers.of(DirectSolver.COMPONENTS, graph).orElseThrow().get("component");
+        ConstructedAnswers.of(DirectSolver.COMPONENTS, graph)
+            .map(all -> all.get("component"))
+            .orElseThrow();
     assertTrue(FloodSize.of(0.9 * (double) expected.rows(), PARTITIONS, 100).scouts() > 0);
     Shell shell = new Shell(folder);
     try {
