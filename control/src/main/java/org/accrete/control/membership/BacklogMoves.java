@@ -207,9 +207,13 @@ final class BacklogMoves {
   private void moveIfReady() {
     long now = workingState.millis();
     if (state.epoch().number() != announcedInEpoch
-        || !candidates.stream().allMatch(this::isStillAnnounced)
-        || now - announcedAtMillis > LONGEST_PREPARATION_MILLIS) {
+        || !candidates.stream().allMatch(this::isStillAnnounced)) {
       callOff();
+      return;
+    } else if (now - announcedAtMillis > LONGEST_PREPARATION_MILLIS) {
+      callOff(
+          "only %d of %d partitions were ready in time"
+              .formatted(weighedPartitions, candidates.size()));
       return;
     }
     // Younger stages begin again sooner than they could be saved.
@@ -232,7 +236,7 @@ final class BacklogMoves {
     OwnerSwaps.Plan plan = choose(ready);
     OwnerSwaps.Plan whole = choose(candidates.stream().map(Candidate::before).toList());
     if (!isWorthAnEpoch(whole, 1)) {
-      callOff();
+      callOff(speeds.isAnyStalled() ? "a node has stalled" : "it would no longer pay");
     } else if (plan.gain() >= LEAST_SHARE_OF_GAIN * whole.gain() && isWorthAnEpoch(plan, 1)) {
       epochs.begin(plan.partitions(), lastStage, () -> swap(plan));
     }
@@ -274,6 +278,11 @@ final class BacklogMoves {
             .distinct()
             .collect(Collectors.joining(", ")),
         100 * plan.gain());
+  }
+
+  private void callOff(String reason) {
+    workingState.logAfterCommit("the move is called off: " + reason);
+    callOff();
   }
 
   /** To be called before anything else changes the placement. */
