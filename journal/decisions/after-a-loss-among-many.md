@@ -27,8 +27,15 @@ These are from `bin/simulate full-size`, with shortest paths and a node killed i
 | --- | --- | --- | --- | --- | --- |
 | 56 steady nodes, 250 million rows each | 241 | 234 | | | |
 | 30 steady nodes, one at 0.55 of the speed; the second and third query | | 77, 76 | 76, 74 | | |
+| 36 noisy nodes, four queries in all, seed 1 | 684 | 681 | 661 | 646 | 653 |
+| the same, seed 2 | 592 | 575 | 590 | 573 | 566 |
+| the same, seed 3 | 760 | 674 | 703 | 666 | 693 |
+| the epochs of those twelve queries | 62 | 57 | 57 | 54 | 52 |
 
-The noisy runs differ by about 8% from query to query, so only the last columns' gain over the first is likely to be real. **They show no gain from the shares by themselves.** Moves by backlog are cheap among 36 simulated nodes, and make up for a bad share.
+All together save 6% of the noisy runs. A query varies by about 8% by chance, so **the runs show no gain from the shares or from the fewer tests by themselves.** Moves by backlog are made more often among 36 simulated nodes than on machines, and may make up for a bad share.
+The case for fewer tests is only the profile above.
+
+On 22 real processes beside an endless query, 18 partitions still lacked their third copy 85 s after a loss. Twenty seconds after the query had ended, all had it, and the load was even. That run was not timed.
 
 The case for the shares is a replay of the real machines' stolen time, in steps of 6 s, through the real placement code, with a loss every 72 s. It has no moves by backlog.
 A machine's time is its slowness times the mean of its own and its busiest worker's share. The table has the mean of the three longest times, as a multiple of the median machine's. It is a model, and the leader measures speed in another way.
@@ -43,8 +50,9 @@ A machine's time is its slowness times the mean of its own and its busiest worke
 
 - **Moving partitions before a stage, with no loss.** The same model gave it 2 to 5% in the calmest sitting, and 7 to 13% in the middle one. It would give some workers a fourth partition, and need an epoch to undo. A load's tasks also teach the leader no speeds yet.
 - **A shorter stall.** The log's 2.9 to 3.5 s include the wait for a generation to end, in which firing goes on. By the samples, three moves in the calmest sitting lost 1.0 to 1.8 s of work each. In a noisy flood the drain does not end within its 3 s, and one move took 8.9 s.
-- **Preparations that are called off.** Two in one flood cost about 6 s, since the slow owners wrote whole checkpoints for their stand-ins. The log does not say why they ended. After a stall of 3.5 s a move must save 23% to be made, which may be why. That is not mended.
+- **Preparations that are called off.** Two in one flood cost about 6 s, since the slow owners wrote whole checkpoints for their stand-ins. Later ones, with a forecast gain of over 50%, seem to have run into their limit of 20 s. A limit of 60 s changed nothing in two simulated runs, which never reached either, so it was not kept. That is not mended, but the log now gives each reason.
 - **Naming a loss sooner.** The wait of 6 s is about what a recovery costs, so a shorter one would lose as much on live machines as it saved.
+- **Cold code** in a first run, and **lineage's short stages,** were not worked on.
 - **Pacing the repair.** Its sources are so few that a rate which they would not notice takes as long as the wait.
 
 Two changes were made to the simulator for these runs, and not kept. Each query waited for missing copies, as a real series does. And a thin recursion was never gathered in one partition:
