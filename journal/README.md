@@ -182,11 +182,12 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | timed runs, newest first | |
 | --- | --- |
 | [release 0.3 on machines](runs/release-0.3-on-machines.md) | The final runs of the main job on 200 machines and 1,000 nodes |
+| [release 0.3 on one machine](runs/release-0.3-on-one-machine.md) | Noisy nodes, one galaxy, the library beside DuckDB, and the last build in turns with `4719ff91` |
 | [200 machines, with less work](runs/200-machines-with-less-work.md) † | The table at full size, a worse run beside it, and what stands in the way |
 | [200 machines, with tasks](runs/200-machines-with-tasks.md) † | The main job at full size after tasks, departures and moves: the table, a starved leader, and what stands in the way |
 | [loads on 64 machines](runs/loads-on-64-machines.md) † | Loads as tasks beside `4719ff91` and the limit, and what is left |
 | [where the time goes at `4719ff91`](runs/where-the-time-goes-at-4719ff91.md) † | The main job on 200 machines beside the hardware's limit: its phases, and what the machines waited for |
-| [the library beside DuckDB](runs/library-beside-duckdb.md) | Every program's time, and the aims that are missed |
+| [the library beside DuckDB](runs/library-beside-duckdb.md) † | Every program's time, and the aims that are missed |
 | [sick nodes in 0.2](runs/sick-nodes-in-0.2.md) † | Three runs of each sickness, of a lost rack and of a move, on eight nodes |
 | [release 0.2 on machines](runs/release-0.2-on-machines.md) † | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
 | [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) † | Loads, components and losses at the density of the main job, and beyond it |

@@ -1,4 +1,4 @@
-"""Draws docs/images/first-runs.svg from first-runs.csv."""
+"""Draws journal/runs/first-runs.svg from first-runs.csv."""
 
 import csv
 from pathlib import Path
@@ -36,7 +36,7 @@ def main():
             shapes.append(f'<text x="{LEFT + width + 6}" y="{y + 13}">{value:.0f} s, {build}</text>')
             y += BAR
         y += GAP
-    (HERE / "../../docs/images/first-runs.svg").write_text(
+    (HERE / "../../journal/runs/first-runs.svg").write_text(
         f'<svg xmlns="http://www.w3.org/2000/svg" width="760" height="{y}" font-family="sans-serif" font-size="13">\n'
         '<rect width="100%" height="100%" fill="white"/>\n' + "\n".join(shapes) + "\n</svg>\n"
     )

@@ -31,7 +31,7 @@ def draw(name, title, machine, rows, workloads, bars):
     panels[0].set_ylim(len(bars) - 0.4, -0.6)
     figure.suptitle(title)
     figure.tight_layout()
-    figure.savefig(HERE.parents[1] / "docs" / "images" / name, dpi=90)
+    figure.savefig(HERE.parents[1] / "journal" / "runs" / name, dpi=90)
 
 
 draw(

@@ -5,7 +5,7 @@ once its indexes existed, and no stage took under 61 ms, though most had a few h
 [Gathering a small answer](lookups.md) had only made the last stage cheaper.
 
 Unless it says otherwise, a figure is from four nodes of two threads with TLS, which shared three cores of an overloaded machine with their client, on 2 million
-haloes. It is the median of one run of some seconds, and runs of one build differ by a fifth. [The manual](../../docs/internals/small-queries.md#speed) has today's figures.
+haloes. It is the median of one run of some seconds, and runs of one build differ by a fifth. [The manual](../../docs/operations/performance.md#one-galaxy) has today's figures.
 
 ## The roofline
 

@@ -1,5 +1,7 @@
 # The library beside DuckDB
 
+**Overtaken in part.** [The runs of release 0.3](release-0.3-on-one-machine.md) are newer for the library and for one galaxy.
+
 **The aims are missed.** On 20 million rows the library's first runs have 0.81 times DuckDB's speed, where the aim was 2, and seven programs are under 0.7.
 Analysts' programs have 0.41 times its speed, where the aim was 1.5. Both are geometric means. The analysts' programs are no longer unseen, since they guided the tuning.
 

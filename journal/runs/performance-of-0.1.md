@@ -13,7 +13,7 @@ As a geometric mean of four workloads, that is **2.6 times** as fast as the prev
 Much of the gain is work that has moved into the load: load and first run together are 1.5 times as fast, and for components no faster.
 After a plain load, components are 16% slower than they were.
 
-![First runs with a machine lost, previous and current](../../docs/images/first-runs.svg)
+![First runs with a machine lost, previous and current](first-runs.svg)
 
 ## The main job
 

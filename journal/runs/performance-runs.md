@@ -36,7 +36,7 @@ taskset -c 0-15 bin/benchmark --rows 64M
 Old and new took turns on an otherwise idle AMD EPYC, with a fresh cluster and seed every time. Each ran its own
 benchmark program, which times the same things.
 
-![First, kept and lost-machine runs of the baseline and of 4efa36d8](../../docs/images/main-job.png)
+![First, kept and lost-machine runs of the baseline and of 4efa36d8](main-job.png)
 
 | seconds, a node lost silently | lineage | components | shortest paths | geometric mean of medians |
 | --- | --- | --- | --- | --- |
@@ -70,7 +70,7 @@ taskset -c 0-15 bin/benchmark --seed 23 --rows 268M --memory 8G \
   --peers duckdb,spark --time-limit 400 --workloads lineage    # and so on
 ```
 
-![Accrete, one thread and DuckDB on 268 million rows](../../docs/images/peers.png)
+![Accrete, one thread and DuckDB on 268 million rows](peers.png)
 
 These ran on an Intel Xeon, whose other 16 cores were about half busy for seed 23 and left idle for seed 24.
 

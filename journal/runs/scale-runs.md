@@ -83,7 +83,7 @@ take nearly three quarters.
 
 ## From 16 to 200 machines
 
-![Times at 16 and 200 machines, and the stages of components](../../docs/images/scale-efficiency.png)
+![Times at 16 and 200 machines, and the stages of components](scale-efficiency.png)
 
 Within half an hour the same machines were divided into twelve clusters of 16, which ran side by side, each with 160 million rows
 and a hub of 4 million. Six had the commit above. Six had a later one, `73853d5` with `2f469d9` applied, which also ran on 199 machines.
@@ -221,7 +221,7 @@ so the answer is the usual one. This multiplies the work, but not the state that
 distance(y, d + w + (w + k) % n) :- distance(x, d), edge(x, y, w), fare(k, n).
 ```
 
-![Progress of the long query, and its recoveries](../../docs/images/scale-losses.png)
+![Progress of the long query, and its recoveries](scale-losses.png)
 
 The long query lost workers at 62, 179, 352, 465 and 579 s; the third was meant for 300. There was no run without faults to
 compare with. An empty machine joined 10 s after each loss, and in the shorter query had its share after 45 to 90 s.

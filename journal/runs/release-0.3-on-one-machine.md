@@ -1,0 +1,115 @@
+# Release 0.3 on one machine
+
+**Every answer was right, and three aims are missed.** Noise makes queries 1.6 to 2.8 times as long, where the aim is 1.35. On noisy nodes the slowest 1% of questions about a galaxy take 3 to 38 s, where the aim is one.
+The library has 0.78 times DuckDB's speed, where the aim was 2. Loads meet their aim under noise, and so do questions about a galaxy while a node is only silent.
+
+Unless a section says otherwise, the machine had 32 cores of an AMD EPYC and ran nothing else. Every run is listed.
+
+## Noisy nodes
+
+Twenty nodes of one thread and 2,500 MB had a core each, and were kept to the first compiler (`-XX:TieredStopAtLevel=1`). After a warm-up, each step ran calm and then with noise. One or two nodes at a time ran at 15 to 50% of their speed,
+and about every 15 s one was stopped for 2 to 4 s. The universe had 280 million rows, and the forest 100 million. A script outside the project did this, and `bin/benchmark --scenarios noisy` plays the same kind of noise.
+The *ideal* is the ratio if only the stopped time were lost. Noisy answers equalled the calm ones. The column for `4719ff91` is one earlier run with another seed, on another machine.
+
+| `517bf4b4` | seed | calm, s | noisy, s | ratio | ideal | epochs with noise | `4719ff91`: calm, noisy, epochs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| loading the universe | 9341 | 22.3 | 25.0 | 1.12 | 1.06 | 9 | 39, 165, 50 |
+| lineage | 9341 | 20.0 | 35.2 | **1.76** | 1.08 | 6 | 55, 165, 43 |
+| loading the forest | 9341 | 8.7 | 11.1 | 1.28 | 1.03 | 4 | 24, 62, 12 |
+| | 9342 | 8.9 | 11.0 | 1.24 | 1.03 | 0 | |
+| shortest paths | 9341 | 14.9 | 29.8 | **2.01** | 1.04 | 6 | 31, 81, 22 |
+| | 9342 | 14.6 | 35.3 | **2.41** | 1.06 | 6 | |
+| components | 9341 | 14.4 | 22.4 | **1.56** | 1.04 | 1 | 62, 187, 47 |
+| | 9342 | 16.9 | 46.9 | **2.78** | 1.05 | 5 | |
+
+With no noise, one worker was then stopped for good halfway through each query. That cost 6 to 9 s, and two epochs.
+
+| `517bf4b4`, seed 9341 | calm, s | a node lost, s | ratio |
+| --- | --- | --- | --- |
+| lineage | 18.9 | 24.6 | 1.30 |
+| shortest paths | 16.3 | 24.1 | **1.48** |
+| components | 17.7 | 26.6 | **1.51** |
+
+## One galaxy
+
+`taskset -c 0-7 bin/benchmark --scenarios galaxies --rows 20M --nodes 4 --threads 2` ran once for each seed, without TLS. The first build was `517bf4b4`, and the others `b4fc849c`.
+`mergers` and `ex-situ` [run in stages](../decisions/lookups-round-silent-nodes.md#what-is-left), and were left out. Shortly before 0.2.0 they took 48 and 52 ms, so they have become slower.
+
+| ms | seed 9341 | 9342 | 9343 |
+| --- | --- | --- | --- |
+| one question on new nodes: the five programs' medians | not kept | 79 to 107 | 78 to 120 |
+| the same on warm nodes | 49 to 77 | 54 to 75 | 73 to 104 |
+| forty analysts, warming up: answers a second; median, slowest 1% | 101; 355, 1,084 | 114; 322, 936 | 108; 350, 827 |
+| the same, warm | 127; 312, 628 | 123; 321, 638 | 105; 374, 866 |
+| twenty a second beside two heavy queries: median, slowest 1%, worst | 226, 892, 980 | 215, 781, 840 | 297, 709, 812 |
+| the same, each node but the leader silent for 9 s in turn | 184, 852, 1,042 | 198, 778, 979 | 176, 825, 1,068 |
+| the same, the leader lost | 493, **4,151**, 4,230 | 310, **3,864**, 4,023 | 335, **4,179**, 4,267 |
+| the same, on noisy nodes | 5,424, **38,033**, 43,105 | 791, **3,064**, 4,262 | 4,423, **20,279**, 37,176 |
+| a heavy query in seconds: alone, in the calm case, on noisy nodes | 1.0, 1.8, 8.5 | 0.7, 1.7, 6.2 | 0.7, 2.1, 11.4 |
+| answers that were compared with stages, and agreed | 5,190 | 5,432 | 4,840 |
+
+The noise slows one or two of only four nodes, and questions keep arriving at the same rate, so waits add up. We kept no logs, and did not find which step waits. A likely cause is that queries go round a silent node, and not round a slow one.
+Shortly before 0.2.0, with TLS, the calm case had a median of 130 to 151 ms and a slowest 1% of 320 to 630 ms, and forty analysts got 126 to 141 answers a second. So the calm figures look worse too, but the builds did not run in turns.
+
+## The library beside DuckDB
+
+`taskset -c 0-7 bin/benchmark --library --rows 20M --nodes 4 --threads 2 --loss none` ran at `b4fc849c`. Each time is the best of three first runs, and every answer equalled DuckDB's.
+As geometric means, the library has 0.78 times DuckDB's speed, and the analysts' programs 0.35. [At `0a4c7779`](library-beside-duckdb.md) they had 0.80 and 0.41.
+
+| the library | Accrete, s | DuckDB, s | analysts' programs | Accrete, s | DuckDB, s |
+| --- | --- | --- | --- | --- | --- |
+| `shortest-paths` | 0.47 | 1.50 | `velocity-grid` | 0.20 | 0.42 |
+| `shortest-routes` | 1.59 | 2.42 | `early-giants` | 0.32 | 0.28 |
+| `components` | 1.71 | 2.60 | `star-formation` | 0.24 | 0.19 |
+| `breadth-first` | 0.71 | 1.00 | `newborn-haloes` | 0.31 | 0.24 |
+| `gadget4-trees` | 3.61 | 3.77 | `mass-loss` | 0.74 | 0.48 |
+| `main-branch` | 1.93 | 1.93 | `major-pairs` | 0.85 | 0.44 |
+| `descendants` | 3.24 | 3.03 | `progenitor-mass` | 0.82 | 0.26 |
+| `formation-time` | 1.81 | 1.69 | `lone-centrals` | 0.45 | 0.13 |
+| `sublink-trees` | 3.57 | 3.24 | `mass-function` | 0.18 | 0.05 |
+| `merger-tree` | 1.99 | 1.63 | `merger-rate` | 0.99 | 0.25 |
+| `lineage` | 1.44 | 1.06 | `overweight-haloes` | 0.39 | 0.09 |
+| `ex-situ` | 3.43 | 2.18 | `stripped-particles` | 0.43 | 0.08 |
+| `progenitors` | 1.11 | 0.66 | `tully-fisher` | 0.33 | 0.04 |
+| `mergers` | 2.87 | 1.59 | `heaviest-haloes` | 0.53 | 0.06 |
+| `forests` | 4.80 | 2.54 | `satellite-counts` | 0.70 | 0.05 |
+| `infall` | 4.02 | 2.01 | | | |
+| `particle-lineage` | 1.44 | 0.68 | | | |
+| `overlap-trees` | 2.09 | 0.79 | | | |
+| `from-galacticus` | 1.54 | 0.26 | | | |
+
+Four programs ran again on fresh nodes, where we were slower: `shortest-paths` took 0.52 s against DuckDB's 1.44, `components` 1.75 against 2.52, `lineage` 1.67 against 0.94, and `from-galacticus` 1.92 against 0.24.
+
+## Refreshes
+
+`taskset -c 0-7 bin/benchmark --scenarios refresh --rows 20M --nodes 4 --threads 2 --seed 9341` ran once at `b4fc849c`, for the `-trees` programs. The last refresh of each equalled its fresh run. **After ten snapshots a refresh is slower than a fresh run.**
+
+| seconds | 900 snapshots: first run with saving | three refreshes | fresh run | 12 snapshots: first run with saving | three refreshes | fresh run |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overlap-trees` | 4.01 | 1.23, 0.83, 0.76 | 1.92 | 2.59 | 1.76, 1.23, 1.26 | 1.00 |
+| `gadget4-trees` | 4.92 | 1.91, 1.31, 1.39 | 3.31 | 2.18 | 2.65, 2.22, 2.17 | 1.41 |
+| `sublink-trees` | 2.97 | 1.67, 1.49, 1.35 | 2.66 | 1.30 | 1.85, 2.06, 1.70 | 0.98 |
+
+## Sums along trees, and steps
+
+One node of `b4fc849c` had two threads and 4 GB, on two cores of a busy machine. The trees had 4 million haloes in 100 snapshots, with random ids, and 8% of the links went to twenty haloes in each snapshot. Both sums gave the same digest.
+The first pass met a cold node, built the indexes, and shared its cores with a build.
+
+| seconds | four passes |
+| --- | --- |
+| shortest paths over the same links | 3.5, 1.2, 1.4, 1.1 |
+| subtree masses, in one rule | 5.8, 2.7, 2.4, 2.5 |
+| the same, with leaves in a rule of their own | 11.1, 7.9, 8.5, 7.9 |
+| 100 steps of PageRank on four edges | 8.8, 7.8, 5.7, 4.6 |
+
+## The manual's other figures
+
+| figure | what became of it |
+| --- | --- |
+| The console's picture showed a query of 0.1. | It was taken again, with 20 million edges of the deep forest on four nodes that shared two cores. |
+| Five charts of older builds were in `docs/images`. | Only the journal showed them, so they moved here. |
+| A warm node answered lineage twice as fast as DuckDB on 100 million rows, and loading Parquet took two to four times as long. | Removed, and not measured again. [The first](../decisions/middling-stages.md#beside-duckdb) stays in the journal. |
+| Shortest paths join an edge about three times at most. | Removed, since [it does not hold for every graph](../decisions/bounded-waste.md#what-is-left). |
+| A move pauses queries for a second or two. | The manual now adds [what noisy machines showed](../decisions/after-a-loss-among-many.md). |
+| Data beyond memory; the bytes of a cell and of a vertex in components. | They were measured on earlier builds of this release, and not again. [The first](../decisions/beyond-memory.md) needs a control group and many minutes for each case. |
+| Timeouts, limits and sizes of buffers. | They are constants of the code, and not measurements. |
