@@ -64,6 +64,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | [when to checkpoint](decisions/when-to-checkpoint.md) † | By what the loss of a host would cost, and not by age alone |
 | [uncopied tables](decisions/uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
 | [the cost of a loss](decisions/cost-of-a-loss.md) † | A timeline of lineage with a machine lost; sent slices are kept, and repair waits between stages |
+| [what a crash is charged](decisions/what-a-crash-is-charged.md) | Why `lost_seconds` was four times too high on 200 machines; with [what one crash costs in 0.3.0](runs/cost-of-one-crash-in-0.3.md) |
 | [runs of crashes](decisions/runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [failure detection](decisions/failure-detection.md) † | Noticing a lost node without blaming a healthy one |
 | [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
@@ -249,7 +250,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [binding a program took quadratic time on the leader's control thread](bugs/binding-compares-every-name.md) | fixed |
 | [a broken link waited 45 seconds for its epoch](bugs/broken-link-waits-for-its-epoch.md) | fixed |
 | [a relation with the columns `a b` and `a_b` could not be read](bugs/columns-spelled-alike.md) | fixed |
-| [a frame with no rows could not be appended](bugs/empty-frame-has-wrong-types.md) | fixed |
+| [a frame with no rows could not be appended](bugs/empty-frame-has-wrong-types.md) | partly fixed |
 | [a comment swallowed a program whose lines end with CR](bugs/comment-swallows-a-program.md) | fixed |
 | [an edited copy of a library file was ignored](bugs/copied-part-ignored.md) | fixed |
 | [one node's corrupt file system failed every load](bugs/corrupt-file-system-goes-unnamed.md) | fixed |
@@ -339,7 +340,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`lost_seconds` left out a stage that no worker remembered](bugs/lost-seconds-omits-a-restart.md) | fixed |
 | [a crash late in a long seal repeated the whole pass](bugs/long-seal-without-a-checkpoint.md) | fixed where the victim had finished sealing |
 | [`lost_seconds` is misjudged when faults overlap, or work is uneven](bugs/lost-seconds-misjudged.md) | open |
-| [one crash delayed a load by over a minute](bugs/crash-delays-a-load.md) | open; no test |
+| [one crash delayed a load by over a minute](bugs/crash-delays-a-load.md) | partly fixed; no test |
+| [fifty starved nodes exceeded their memory, and did not answer for a snapshot](bugs/fifty-starved-nodes.md) | open; no test |
 | [a large key was found to be a hub only after 15 seconds](bugs/hub-found-late.md) | fixed |
 | [eight means of a wide table failed for want of heap](bugs/many-means-fill-the-heap.md) | fixed |
 | [a node that was recovered at a new address exited](bugs/recover-at-a-new-address.md) | fixed |
@@ -673,7 +675,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [two restarts at once among three queries could cost just over a minute](bugs/both-holders-among-queries.md) | fixed |
 | [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | fixed |
 | [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | partly fixed |
-| [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | fixed in the simulator; not measured again on machines |
+| [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | fixed in the simulator, but open on real processes; no test |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bugs/inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bugs/discarded-rows.md) | fixed |
@@ -813,11 +815,13 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [one very slow machine sets everyone's pace](decisions/overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bugs/colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](decisions/components.md) | by design |
+| [closing a coordinator's log can hang](bugs/late-steps-of-ratis.md#the-other-fixes-of-ratis) | known in Ratis, and never seen here |
 | [the clients of a refused node of 0.1.0 are given no reason](bugs/old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
 | [an upgrade starts unfinished queries again](decisions/cluster-identity.md), and [a query that yields memory or disk repeats its work](decisions/disk-space.md) | by design |
 | **Changed, but not shown to be the cure** | |
 | [false "a message was lost" recoveries under 21 heavy queries](decisions/limits.md), and [24 of them with no fault](runs/outside-checks.md) | [a further cause](bugs/turns-on-a-slow-disk.md) is fixed; neither run was repeated |
+| [a flood of symbols took minutes to fail after a fault](bugs/symbol-flood-after-a-fault.md) | fixed on one machine; the run on separate machines was not repeated |
 | [a leader evicted all 23 healthy nodes](decisions/failure-detection.md) | the detector has a test; the sequence was never played again |
 | [a leading node of 448M held 480 MiB, and a snapshot vanished](runs/outside-checks.md) | the cause of each is a guess |
 | [`lost_seconds` reached 96 on 1,000 nodes with a starved host](runs/scale-runs.md) | rests on one later run |
@@ -830,12 +834,14 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](runs/outside-checks.md) | each seen once; [14 more evictions](runs/checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) ended no node |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](decisions/coordinators.md#two-stalls-that-were-seen-once) did not show it |
 | no node answered after one restart from a power cut, on a very busy machine | seen once; [26 more power cuts](decisions/coordinators.md#two-stalls-that-were-seen-once) did not show it |
+| [an epoch stalled components for 22 s on 200 machines](runs/200-machines-with-tasks.md#what-stands-in-the-way), and a restarted coordinator logged that its log was out of use | each seen once |
 | [an index was built again after two nodes restarted at once](runs/checks-on-one-machine.md) | seen once; [a possible cause](bugs/sealed-table-not-awaited.md) is fixed |
 | [a whole host's nodes were evicted at once, and links broke between them as they returned](decisions/scale.md) | not traced, no test; [a trial on 21 nodes](runs/checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) evicted several at once only after 12 s without a packet |
 | [the outside check's throughput fell by a third](runs/outside-checks.md); [second runs on 1,000 nodes were three times as slow](runs/performance-of-0.1.md#1000-nodes) | only slow |
 | [a first run of components sent twice the bytes, and a leader had 1,205 files open](runs/scale-runs.md); [one search for a giant in ten takes twice its time](decisions/scale.md) | only slow |
 | **Gaps in the checks** | |
 | three tests of the log fail if their leader steps down under them, as it did at a load average of 430 on 32 cores | seen once; they need processors of their own |
+| `bin/simulate full-size` [takes shortest paths for a thin recursion](decisions/after-a-loss-among-many.md#what-was-not-built-and-wrong-guesses) after 1,024 hops, and then runs on one worker | not tried |
 | [the drill `NARROWED_JOIN` stopped catching its planted flaw](decisions/strict-checks.md) | never explained |
 | a restart beside a paused leader, and a second kill during a recovery, count as several machines at once | [each still excuses a minute](../verification/README.md#how-promise-4-is-judged) |
 | [the simulator has no real log, paging or processors](../verification/simulator.md#what-it-cannot-see) | by design |

@@ -21,7 +21,7 @@
 | List the parts in the ordinary checkpoints | A checkpoint that must flush a buffer waits until the seal has read it. |
 | Let pieces be the table's parts | Readers of sorted answers, of tables beside an index and of rebuilt parts were written for one part in each partition. |
 
-**Cost.** A seal of under ten seconds sends nothing more. A slow reduction encodes and copies its results twice, and its pieces take disk until the stage ends. `lost_seconds` is up to ten seconds too high after a crash in a seal.
+**Cost.** A seal of under ten seconds sends nothing more. A slow reduction encodes and copies its results twice, and its pieces take disk until the stage ends. `lost_seconds` is up to ten seconds too high after a crash in a seal that has no log yet, or that undoes some firing.
 
 **Tests.** `LongSealTest` and `PiecewiseReductionTest`. With the ten seconds set to none and pieces of ten rows, 100 ambushed seeds of the simulator passed. [The run on real processes](../runs/cost-of-one-crash.md) has a seal of over three minutes. The tester's case now reports 21 seconds for a crash after 74.
 

@@ -29,7 +29,7 @@ On seed 2, partitions move back under a second after their node returns, and onl
 
 **At `697a3d57` all of 16 seeds pass,** with the limits unchanged. The checker put 16 delays down to the other crashes of the run. The known issue stays, because only real machines can settle it.
 
-The simulator flatters this: it charges nothing for packing or sending a run, and its sections of four rows are mostly headers. **The run on real machines has not been repeated.**
+The simulator flatters this: it charges nothing for packing or sending a run, and its sections of four rows are mostly headers. **On three real processes, 0.3.0 still has the defect:** [six crashes cost 284 seconds](../runs/cost-of-one-crash-in-0.3.md), and two of them reported over 60.
 The drill also needs the broadcast graph of cells (`6809f987`), before which its query took 1,013 s with no crash.
 
 **Test.** The drill `RUN_OF_CRASHES_WITH_SPILLED_STATE`, unchanged.

@@ -31,6 +31,8 @@ So no small change would give real slack. To let firing go first would only move
 | Keep a warm standby at every backup | It would remove the restore, but not the copying. It doubles the memory of every long stage. |
 | Restore no partition whose parts are all saved | Its facts must fire again if another checkpoint proves stale, so the restore would have to be possible later, in the middle of an epoch. |
 
-**The report is too high in a seal.** One crash in the seal made it about 35 seconds longer, and the query reported 79 in all. The survivors' seals go on during a restore, and that useful time counts as lost. So do ten seconds for sealing that may not have been saved.
+**The report is too high in a seal.** One crash in the seal made it about 35 seconds longer, and the query reported 79 in all. The survivors' seals go on during a restore, and that useful time counts as lost. Ten seconds for sealing that may not have been saved [are no longer added](../decisions/what-a-crash-is-charged.md) once the seal has a log.
 
-**Tests.** `LongSealTest.aCrashRestoresNoPartitionWhosePartsAreAllSaved` and `aCrashThatUndoesNoSealingIsSoonOver` are expected failures.
+**In 0.3.0** [one crash cost 46 seconds, and two cost 99](../runs/cost-of-one-crash-in-0.3.md). Restoring stopped the stage for 34 and 42 of those.
+
+**Tests.** `LongSealTest.aCrashRestoresNoPartitionWhosePartsAreAllSaved` is an expected failure, and `aCrashThatUndoesNoSealingIsSoonOver` passes.

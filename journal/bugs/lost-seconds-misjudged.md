@@ -11,6 +11,8 @@
 
 The last three are single runs of slowed code, on cores whose speed varied.
 
+One host's loss can also be listed as several faults, since only the latest open recovery takes in a further cause. On seed 6 of `HOST_LOST_IN_COMPONENTS_AND_ALL_IS_REPORTED`, three recoveries add up to 96 seconds, for a delay of 39.
+
 **Why it was not changed.** Ending each recovery at the next fault would be a small change. But the checkers of the fourth promise judge each recovery by its own figure, and would then miss a slow recovery that another fault interrupts.
 The other cases need to know what each worker would have done without the fault. No fix was tried for them.
 

@@ -12,12 +12,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The known issues and the tests that are expected to fail name the same journal entries. */
+/**
+ * The known issues and the tests that are expected to fail name the same journal entries. The
+ * README names those of the page's first sections, which hold the losses, wrong answers and broken
+ * promises.
+ */
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("..");
   private static final Path PAGE = ROOT.resolve("docs/known-issues.md");
   private static final Pattern EXPECTS_FAILURE =
       Pattern.compile("ExpectedFailure\\.of|mark\\.xfail");
+  private static final Pattern JOURNAL_LINK = Pattern.compile("journal/[^)]+");
   private static final Pattern ENTRY = Pattern.compile("([\\w-]+\\.md)\"");
 
   @Test
@@ -33,9 +38,34 @@ class KnownIssuesTest {
         List.of(),
         Files.readAllLines(PAGE).stream()
             .takeWhile(line -> !line.equals("## Shapes of query that are slow"))
-            .filter(line -> line.matches("\\| (?!symptom|---)[^†]*"))
+            .filter(line -> isRow(line) && !line.contains("†"))
             .filter(row -> tested.stream().noneMatch(entry -> links(row, entry)))
             .toList());
+  }
+
+  @Test
+  void theReadmeListsExactlyTheDefectsThatBreakAPromise() throws IOException {
+    Stream<String> grave =
+        Files.readAllLines(PAGE).stream()
+            .takeWhile(line -> !line.equals("## A node exits, or the cluster waits"))
+            .filter(KnownIssuesTest::isRow);
+    Stream<String> listed =
+        Files.readAllLines(ROOT.resolve("README.md")).stream()
+            .dropWhile(line -> !line.equals("## Known issues"))
+            .skip(1)
+            .takeWhile(line -> !line.startsWith("#"))
+            .filter(line -> line.startsWith("- "));
+    assertEquals(firstLinks(grave), firstLinks(listed));
+  }
+
+  private static boolean isRow(String line) {
+    return line.matches("\\| (?!symptom|---).*");
+  }
+
+  private static List<String> firstLinks(Stream<String> lines) {
+    return lines
+        .map(line -> JOURNAL_LINK.matcher(line).results().findFirst().orElseThrow().group())
+        .toList();
   }
 
   private static boolean links(String text, String entry) {
