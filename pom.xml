@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.accrete</groupId>
   <artifactId>accrete</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Accrete</name>
   <description>A shared-nothing Datalog engine with no global rounds that survives lost machines.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.accrete</groupId>
     <artifactId>accrete</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>accrete-cli</artifactId>
   <description>The accrete command.</description>

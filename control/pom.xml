@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.accrete</groupId>
     <artifactId>accrete</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>accrete-control</artifactId>
   <description>Catalogue, membership, placement and the life of a query, with no I/O.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.accrete</groupId>
     <artifactId>accrete</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>accrete-core</artifactId>
   <description>Values, columns, table files, memory, stage plans, and the seams to the outside world.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.accrete</groupId>
     <artifactId>accrete</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>accrete-storage</artifactId>
   <description>Table files and checkpoints on disk, and their copies on other hosts.</description>

@@ -4,7 +4,7 @@
   <!-- No parent: Spark needs its own versions of Netty and Jackson, and an older Java. -->
   <groupId>org.accrete</groupId>
   <artifactId>accrete-spark-peer</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <description>The main job in Spark, for comparison.</description>
 
   <properties>
