@@ -20,6 +20,6 @@ The same joins are wasted with no fault. The case tolerates 15 seconds, and so c
 **Cost.** A key whose first rows are its dearest, as with `a < b`, may be taken for a hub from about nine seconds. A key of one vector of rows still takes the whole 15.
 
 **What is left.** The second plan repeats joins too. For a key of 132 million pairs, it made 181 million with no fault, and 192 million with a crash that reported 1.3 seconds. Those are single runs.
-By reading, a batch that holds its generation open is parked and begun again. That was not traced.
+In 0.3.0, a key of 225 million pairs took 292 million joins, with no fault. By reading, a batch that holds its generation open is parked and begun again. That was not traced.
 
 **Tests.** `UnsavedWorkTest.aLargeKeyIsFoundToBeAHubLongBeforeItsLimit`. `aLargeKeyThatWillEndInTimeIsNoHub` guards the other side, and passed before too.

@@ -25,7 +25,7 @@ It leaves 14 s for a crash whose restore and first rewind take 17. We left the d
 At `f6283add` we ran each seed with the crash and without it. The worst query's delay was 62, 105, 65 and 87 s, and the worst report 88, 107, 91 and 92. A trace of seed 2 on a slightly earlier build showed 10 to 20 s of restoring,
 generations of 13 s, and up to half of a worker's time spent on copying for new backups. Putting that copying off for 30 s after each epoch made the delays 84, 110, 87 and 105 s, and was not kept.
 
-In 0.3.0, [the delays on seeds 1 and 2](../runs/cost-of-one-crash-in-0.3.md) are 68 to 135 s.
+In 0.3.0, [the delays on seeds 1 and 2](../runs/cost-of-one-crash-in-0.3.md) are 68 to 135 s. In the check of the promises on four cores, one query reported 60.4 s for the loss of a rack with the leader.
 
 The drill of the outage was first written with nodes that are killed and return one by one, and it judged what the queries report. It failed, and was changed twice: to the client's clock, and to a power cut.
 That hid a failure, so the first form is kept as `ALL_KILLED_AND_BACK_ONE_BY_ONE`. It has [been partly fixed](invented-outage.md).

@@ -11,4 +11,4 @@ The error names no file either. Catching it would trade a crash, which every pro
 
 **What was fixed.** The log now points at the disk, and says to start the node again. A restart checks every file, and fetches the bad ones.
 
-**Test.** `FatalExitTest` has the message. The exit has no test.
+**Test.** `FatalExitTest` has the message. The exit has no test, and still happens on `f8d00c91`.

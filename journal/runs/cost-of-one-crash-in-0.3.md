@@ -12,6 +12,7 @@ The loads ran on `517bf4b4`. The queries also had [the first change to `lost_sec
 | --- | --- | --- | --- | --- | --- | --- |
 | a load, slowed | 34 | 76 | the leader, at 38 s | 28 | | 65 |
 | | | | another node, at 61 s | 37, and 28 in a second run | | 70 |
+| | | | the same, and it stays away | 28 | | |
 | components, at full speed | 100 | 19 | a worker, at 9 s | 27 | 25 | |
 | | | | the leader, at 11 s | 29 | 17 | |
 | components, slowed | 48 | 280 | the leader, at 126 s | 46 | 66 | 12 to 64 |
@@ -19,6 +20,7 @@ The loads ran on `517bf4b4`. The queries also had [the first change to `lost_sec
 | components in 400M, with only the first compiler | 60 | 102 | six, 40 s apart | **284** | 35, **78**, 38, 39, 35, **66** | |
 
 - **The load** was held up while the node was away, and 14 of its 49 blocks were made again before it returned. The rest seems to be tasks that began again, which take about 10 s each on such code.
+  When the node stayed away, all 49 took 18 s. That run was on `f8d00c91`, and the load then had only two copies to make.
 - **At full speed** the flood was too young for checkpoints, so it began again on two nodes. We had too little disk for a flood of minutes.
 - **The two crashes** stopped the flood for 34 and 42 s, while the new owners [restored their partitions](../bugs/flood-restores-slowly.md).
 - **In 400M** the state was spilled. Restoring took up to 26 s, and hardly any partition returned between the second crash and the last. So the one node that was never killed worked for 84% of the time, and the others for 30%.
