@@ -56,15 +56,16 @@ final class BatchQueue {
     this.memory = memory;
   }
 
-  void add(Batch batch) {
+  /** Says whether the batch was kept. */
+  boolean add(Batch batch) {
     if (overflows || !heap.tryAdd(OBJECT_BYTES + batch.bytes())) {
-      addOffHeap(batch);
-      return;
+      return addOffHeap(batch);
     }
     onHeap.add(batch);
     if (closed) {
       dropHeap();
     }
+    return true;
   }
 
   @Nullable Batch poll() {
@@ -103,10 +104,10 @@ final class BatchQueue {
     return batch;
   }
 
-  private synchronized void addOffHeap(Batch batch) {
+  private synchronized boolean addOffHeap(Batch batch) {
     hasOverflowed = true;
     if (closed) {
-      return;
+      return false;
     }
     byte[] packed = pack(batch);
     long needed = (long) Integer.BYTES + packed.length;
@@ -114,7 +115,7 @@ final class BatchQueue {
       try {
         offHeap.add(new Chunk(memory.allocate(Math.max(needed, CHUNK_BYTES))));
       } catch (MemoryExhausted noRoom) {
-        return;
+        return false;
       }
     }
     Chunk last = offHeap.getLast();
@@ -122,6 +123,7 @@ final class BatchQueue {
     last.block.write(last.written + Integer.BYTES, MemorySegment.ofArray(packed));
     last.written += needed;
     overflows = true;
+    return true;
   }
 
   private synchronized @Nullable Batch pollOffHeap() {

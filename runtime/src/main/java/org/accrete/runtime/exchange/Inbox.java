@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Reservation;
+import org.accrete.runtime.progress.termination.BatchCounter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class Inbox {
   private final List<BatchQueue> byChannel = new ArrayList<>();
   private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
   private final AtomicInteger mostHops = new AtomicInteger(-1);
+  private final BatchCounter waiting = new BatchCounter();
   private final Runnable wake;
 
   public Inbox(List<Channel> channels, Reservation heap, Memory memory, Runnable wake) {
@@ -36,12 +38,29 @@ public final class Inbox {
 
   /** The next batch for the {@link #STORES}, or of an exchange's channel. */
   public @Nullable Batch poll(int channel) {
-    return (channel == STORES ? forStores : byChannel.get(channel)).poll();
+    return take(channel == STORES ? forStores : byChannel.get(channel));
   }
 
   /** The next batch that is only passing, to be merged with others and sent on. */
   public @Nullable Batch pollForRelay() {
-    return forRelay.poll();
+    return take(forRelay);
+  }
+
+  private @Nullable Batch take(BatchQueue queue) {
+    Batch batch = queue.poll();
+    if (batch != null) {
+      synchronized (waiting) {
+        waiting.received(batch.generation());
+      }
+    }
+    return batch;
+  }
+
+  /** Whether a batch of an earlier generation is waiting here, and so is not lost. */
+  public boolean holdsBatchesBefore(int generation) {
+    synchronized (waiting) {
+      return !waiting.before(generation).balanced();
+    }
   }
 
   public boolean isEmpty() {
@@ -71,7 +90,12 @@ public final class Inbox {
   }
 
   void offer(Batch batch) {
-    (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
+    if ((batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay)
+        .add(batch)) {
+      synchronized (waiting) {
+        waiting.sent(batch.generation());
+      }
+    }
     wake.run();
   }
 

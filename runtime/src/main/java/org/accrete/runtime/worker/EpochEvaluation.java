@@ -64,6 +64,12 @@ final class EpochEvaluation implements AutoCloseable {
 
   private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
 
+  /**
+   * Rows that are passing through get this fraction of a step even if merging has used it all. On a
+   * node that is behind they would otherwise wait for good, and no generation could drain.
+   */
+  private static final int STEP_PER_PASSING_SHARE = 2;
+
   /** While no firing is wasted, arrivals gather for so many steps, for a denser pass. */
   private static final int STEPS_PER_PASS = 4;
 
@@ -258,8 +264,9 @@ final class EpochEvaluation implements AutoCloseable {
       work += mergeBacklog(partition, budgetRows - work / 2);
     }
     work += flushScheduler.scanRuns((budgetRows - work) / 2, spillScheduler.active());
-    work += relay(budgetRows - work);
-    work += runExchanges(budgetRows - work);
+    int leastRows = budgetRows / STEP_PER_PASSING_SHARE;
+    work += relay(Math.max(leastRows, budgetRows - work));
+    work += runExchanges(Math.max(leastRows, budgetRows - work));
     int fired = mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
     work += fired;
     work += planNextMerge(fired, budgetRows - work);
@@ -469,6 +476,7 @@ final class EpochEvaluation implements AutoCloseable {
         awaitsFlush
             || awaitsTurn
             || spillScheduler.isFull()
+            || inbox.holdsBatchesBefore(outbox.generation())
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
     long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores();
     return new EvaluationStatus(
