@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import org.accrete.benchmarks.Benchmark;
 import org.accrete.benchmarks.contention.GalaxyAnalysts;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.terminal.Terminal;
@@ -17,8 +16,9 @@ import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.Spec;
 
 /** {@code bin/benchmark analysts}. */
 @Command(
@@ -30,7 +30,7 @@ import picocli.CommandLine.ParentCommand;
 public final class AnalystsCommand implements Callable<Integer> {
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
 
-  @ParentCommand private Benchmark benchmark;
+  @Spec private CommandSpec spec;
   @Mixin private ClusterAccess access = new ClusterAccess();
 
   @Option(
@@ -65,7 +65,7 @@ public final class AnalystsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     SeriesStep step = SeriesStep.named(during);
-    Terminal terminal = benchmark.terminal();
+    Terminal terminal = RecordingCommand.terminalOf(spec);
     Client operator = access.connect();
     GalaxyAnalysts analysts = new GalaxyAnalysts(operator, access::connect, haloes, terminal);
     terminal.print("Small queries: " + String.join(", ", analysts.programs()));

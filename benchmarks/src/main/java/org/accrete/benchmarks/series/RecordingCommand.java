@@ -22,6 +22,10 @@ abstract class RecordingCommand implements Callable<Integer> {
   private Path record;
 
   Terminal terminal() {
+    return terminalOf(spec);
+  }
+
+  static Terminal terminalOf(CommandSpec spec) {
     return ((Benchmark) spec.root().userObject()).terminal();
   }
 
