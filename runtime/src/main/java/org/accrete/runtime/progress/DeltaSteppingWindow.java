@@ -29,8 +29,17 @@ final class DeltaSteppingWindow {
   /** A move of the horizon takes this many waves to show. */
   private static final int EAGER_WAVES = 4;
 
+  /**
+   * A firing shows as wasted only when the frontier comes near it. So a window widens in step with
+   * the frontier, and not at each wave, of which many may pass until then.
+   */
+  private static final double GROWTH_PER_ADVANCE = 2;
+
+  private static final double LEAST_REMEMBERED = 0.5;
+  private static final double MOST_REMEMBERED = 0.9;
+
   private final int partitions;
-  private final SpeculationLimit limit = new SpeculationLimit();
+  private final SpeculationLimit limit;
   private long horizon = Long.MAX_VALUE;
 
   /**
@@ -44,7 +53,8 @@ final class DeltaSteppingWindow {
   private double lastGap;
 
   /**
-   * Firings that may be wasted, and those that were. Each wave halves what the earlier ones added.
+   * Firings that may be wasted, and those that were. Each wave forgets some of what the earlier
+   * ones added.
    */
   private double tolerated;
 
@@ -53,7 +63,9 @@ final class DeltaSteppingWindow {
   private int retreats;
   private int eagerWaves;
 
-  DeltaSteppingWindow(int partitions, long nowNanos) {
+  /** It serves the stage in all its epochs, since a boundless start wastes much. */
+  DeltaSteppingWindow(int partitions, long inputRows, long nowNanos) {
+    limit = new SpeculationLimit(inputRows);
     this.partitions = partitions;
     lastNanos = nowNanos;
   }
@@ -72,12 +84,19 @@ final class DeltaSteppingWindow {
     return eagerWaves > 0;
   }
 
+  /** A rewind moves the frontier back, which says nothing about the values. */
+  void beginEpoch(long nowNanos) {
+    retreats = ordersByAge() ? retreats : 0;
+    lastNanos = nowNanos;
+  }
+
   /** Rows {@code circulate} while any are in transit or due to fire. */
   void observe(FrontierStats frontier, boolean circulate, long nowNanos) {
     double millis = (double) (nowNanos - lastNanos) / 1e6;
     double allowance = WASTE_PER_MILLISECOND * partitions * millis;
-    tolerated = tolerated / 2 + Math.max(WASTE * (double) frontier.fired(), allowance);
-    superseded = superseded / 2 + (double) frontier.superseded();
+    double kept = shareRemembered(frontier.least());
+    tolerated = tolerated * kept + Math.max(WASTE * (double) frontier.fired(), allowance);
+    superseded = superseded * kept + (double) frontier.superseded();
     limit.account(frontier.fired(), frontier.wasted(), allowance);
     lastNanos = nowNanos;
     eagerWaves = Math.max(0, eagerWaves - 1);
@@ -128,7 +147,19 @@ final class DeltaSteppingWindow {
     } else if (frontier.least() <= least) {
       return width;
     }
-    return Math.max(width * (1 + StrictMath.pow(1 - excess, 4)) + 0.5, scale);
+    double earned = Math.min(width, GROWTH_PER_ADVANCE * distance(least, frontier.least()));
+    return Math.max(width + earned * (1 - excess) * (1 - excess) + 0.5, scale);
+  }
+
+  /**
+   * Firings and their waste come in separate surges while the frontier crosses a wide window, so
+   * the less of it the frontier has crossed, the more is remembered.
+   */
+  private double shareRemembered(long frontier) {
+    return width == BOUNDLESS
+        ? LEAST_REMEMBERED
+        : Math.clamp(
+            1 - distance(least, frontier) / (width + 1), LEAST_REMEMBERED, MOST_REMEMBERED);
   }
 
   private static double distance(long from, long to) {

@@ -14,6 +14,13 @@ import java.util.Arrays;
  */
 final class SpeculationLimit {
   private static final double MOST_WASTE = 0.3;
+
+  /**
+   * So many firings for each row of input may be wasted before any is paid for. A large cluster
+   * wastes millions before its first waves return, which is nothing beside the work ahead.
+   */
+  private static final double GRACE_PER_ROW = 0.02;
+
   private static final int MOVES = 8;
 
   /** The frontier's last ranks, oldest first. A wave that finds it where it was adds none. */
@@ -23,6 +30,10 @@ final class SpeculationLimit {
 
   /** Firings that were wasted beyond what is allowed. It is negative while there is credit. */
   private double debt;
+
+  SpeculationLimit(long inputRows) {
+    debt = -GRACE_PER_ROW * (double) inputRows;
+  }
 
   /** The {@code allowance} is of firings that may be wasted because waiting would cost more. */
   void account(long fired, long wasted, double allowance) {

@@ -95,7 +95,8 @@ final class StageCoordinator {
     this.publish = publish;
     pacer = new WavePacer(generationNanos, orders.members().size(), nowNanos);
     generations = new GenerationClock(0, generationNanos, nowNanos);
-    window = new DeltaSteppingWindow(partitions, nowNanos);
+    window = metrics.window;
+    window.beginEpoch(nowNanos);
     pause = new StagePause(order.id(), epoch);
     usageNanos = nowNanos;
     update(order, orders.takeover(), nowNanos);

@@ -18,6 +18,7 @@ final class StageMetrics {
 
   final long startNanos;
   final RepeatedRows repeatedRows;
+  final DeltaSteppingWindow window;
   private final Map<NodeId, NodeUsage> usage = new TreeMap<>();
   private NodeUsage total = NodeUsage.NONE;
   private List<StageProgress.NodeLoad> nodes = List.of();
@@ -31,7 +32,12 @@ final class StageMetrics {
   private boolean changed;
 
   /** Starts from the last leader's {@link #usageForNextLeader}. */
-  StageMetrics(long startNanos, Map<NodeId, NodeUsage> inherited, RepeatedRows repeatedRows) {
+  StageMetrics(
+      long startNanos,
+      Map<NodeId, NodeUsage> inherited,
+      RepeatedRows repeatedRows,
+      DeltaSteppingWindow window) {
+    this.window = window;
     this.repeatedRows = repeatedRows;
     this.startNanos = startNanos;
     usage.putAll(inherited);

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.partition.Generation;
@@ -183,7 +184,8 @@ public final class WaveAgent implements Agent {
       return;
     }
     StageMetrics metrics =
-        metricsByStage.computeIfAbsent(stage.id(), _ -> newMetrics(stage, nowNanos));
+        metricsByStage.computeIfAbsent(
+            stage.id(), _ -> newMetrics(stage, current.placement().size(), nowNanos));
     Consumer<StageProgress> publish = seen -> progress.put(stage.id(), seen);
     coordinators.put(
         stage.id(),
@@ -191,12 +193,15 @@ public final class WaveAgent implements Agent {
             current, stage, limits, decisions, collector, metrics, publish, nowNanos));
   }
 
-  private StageMetrics newMetrics(StageOrder stage, long nowNanos) {
+  private StageMetrics newMetrics(StageOrder stage, int partitions, long nowNanos) {
+    long inputRows =
+        stage.inputs().values().stream().flatMap(List::stream).mapToLong(Part::rows).sum();
     StageMetrics metrics =
         new StageMetrics(
             beganNanos.getOrDefault(stage.id(), nowNanos),
             inheritedUsage.getOrDefault(stage.id(), Map.of()),
-            repeatedRowsOf(stage));
+            repeatedRowsOf(stage),
+            new DeltaSteppingWindow(partitions, inputRows, nowNanos));
     if (beganNanos.containsKey(stage.id())) {
       metrics.watched(stage.rewinds().getFirst().epoch());
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DeltaSteppingWindowTest {
   private static final int FACTS_PER_RANK = 100;
 
-  private final DeltaSteppingWindow horizon = new DeltaSteppingWindow(24, 0);
+  private final DeltaSteppingWindow horizon = new DeltaSteppingWindow(24, 0, 0);
   private long nanos;
   private long least;
 
@@ -74,6 +74,31 @@ class DeltaSteppingWindowTest {
     assertEquals(reach, horizon.horizon(), "the best fact is in transit");
     observe(new FrontierStats(40_000, Long.MIN_VALUE, 0, 0, 0, true, false));
     assertTrue(horizon.horizon() >= 40_000);
+  }
+
+  @Test
+  void aFirstBurstOfWasteIsNothingBesideALargeInput() {
+    DeltaSteppingWindow large = new DeltaSteppingWindow(24, 100_000_000, 0);
+    FrontierStats burst = new FrontierStats(0, 50_000, 1_000_000, 500_000, 500_000, false, false);
+    large.observe(burst, true, 1_000_000);
+    observe(burst);
+
+    assertTrue(large.horizon() >= 25_000);
+    assertEquals(0, horizon.horizon());
+  }
+
+  @Test
+  void aWideWindowGrowsWithTheFrontierAndOutlastsAnEpoch() {
+    observe(new FrontierStats(0, 2_000, 1_000, 1_000, 0, false, false));
+    for (int wave = 1; wave <= 100; wave++) {
+      horizon.beginEpoch(nanos);
+      observe(new FrontierStats(wave, wave, 0, 0, 0, true, false));
+      observe(new FrontierStats(wave - 1, wave, 0, 0, 0, true, false));
+      observe(new FrontierStats(wave, wave, 10_000, 0, 0, true, false));
+    }
+
+    assertFalse(horizon.ordersByAge());
+    assertEquals(1_500, (double) horizon.horizon(), 500);
   }
 
   /** One wave in which nearly all firings were wasted. */

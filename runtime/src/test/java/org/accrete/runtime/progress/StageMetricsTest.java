@@ -21,7 +21,7 @@ class StageMetricsTest {
   private static final NodeId LOST = new NodeId("b:1");
   private static final NodeId SUCCESSOR = new NodeId("c:1");
 
-  private final StageMetrics metrics = new StageMetrics(0, Map.of(), new RepeatedRows());
+  private final StageMetrics metrics = inheriting(Map.of());
 
   @Test
   void aSuccessorCountsTheWorkOfTheLastLeaderAndOfNodesLostBefore() {
@@ -33,7 +33,7 @@ class StageMetricsTest {
             List.of(LEADER, SUCCESSOR),
             List.of(new Replicas(SUCCESSOR, List.of())),
             List.of());
-    StageMetrics next = new StageMetrics(0, metrics.usageForNextLeader(orders), new RepeatedRows());
+    StageMetrics next = inheriting(metrics.usageForNextLeader(orders));
 
     assertEquals(124, joined(next, Map.of(SUCCESSOR, did(4))));
     assertEquals(125, joined(next, Map.of(SUCCESSOR, did(4), LEADER, did(101))));
@@ -67,7 +67,7 @@ class StageMetricsTest {
     List<NodeId> live = List.of(LEADER, LOST, SUCCESSOR);
     List<Replicas> placement = live.stream().map(node -> new Replicas(node, List.of())).toList();
     ClusterOrders orders = new ClusterOrders(2, LEADER, live, placement, List.of());
-    return new StageMetrics(0, metrics.usageForNextLeader(orders), new RepeatedRows());
+    return inheriting(metrics.usageForNextLeader(orders));
   }
 
   private static NodeUsage did(long joins) {
@@ -95,5 +95,9 @@ class StageMetricsTest {
             Optional.empty(),
             Optional.empty());
     return metrics.record(1, StageProgress.Phase.RUNNING, report, 0).joined();
+  }
+
+  private static StageMetrics inheriting(Map<NodeId, WaveReport.NodeUsage> usage) {
+    return new StageMetrics(0, usage, new RepeatedRows(), new DeltaSteppingWindow(1, 0, 0));
   }
 }
