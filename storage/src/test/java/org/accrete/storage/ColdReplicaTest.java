@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.storage.PartLease;
 import org.accrete.core.table.Part;
@@ -19,8 +18,6 @@ import org.accrete.storage.manifest.ReplicaReport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 owns the partition, node 1 is its backup, and node 2 its cold replica. */
 class ColdReplicaTest {
@@ -148,39 +145,6 @@ class ColdReplicaTest {
     assertFalse(cluster.holders(loaded).contains(3));
     cluster.runFor(3);
     assertTrue(cluster.holders(loaded).contains(3));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, 60", "24, 300"})
-  void aLostThirdCopyWaitsLongerAmongManyNodesButNotForEver(int nodes, int seconds)
-      throws IOException {
-    Part loaded = loseAThirdCopyBesideAStage(nodes);
-    cluster.runFor(seconds - 5);
-    assertFalse(cluster.holders(loaded).contains(3));
-    cluster.runFor(10);
-    assertTrue(cluster.holders(loaded).contains(3));
-  }
-
-  @Test
-  void aLateSecondLossEndsTheWaitForAThirdCopy() throws IOException {
-    Part loaded = loseAThirdCopyBesideAStage(24);
-    cluster.runFor(100);
-    cluster.node(10).kill();
-    cluster.placeWithCold(0, 1, 3);
-    cluster.runFor(5);
-    assertTrue(cluster.holders(loaded).contains(3));
-  }
-
-  private Part loseAThirdCopyBesideAStage(int nodes) throws IOException {
-    String[] hosts = IntStream.range(0, nodes).mapToObj(at -> "h" + at).toArray(String[]::new);
-    cluster = new StorageCluster(folder.resolve("other"), 7, hosts);
-    cluster.placeWithCold(0, 1, 2);
-    Part loaded = markIrreplaceable(cluster.commit(3_000));
-    cluster.runFor(2);
-    cluster.node(2).kill();
-    cluster.node(3).storage.identifyStages(Map.of(1L, 1L));
-    cluster.placeWithCold(0, 1, 3);
-    return loaded;
   }
 
   @Test

@@ -70,11 +70,6 @@ public final class FailSlowDetector {
   /** For how long the peers' rate can clear a node, which spares them another test. */
   private static final long BASELINE_NANOS = 20 * SECOND;
 
-  /** For how long processors that passed are not tested, unless they seem so many times slower. */
-  private static final long SPARED_NANOS = 15 * SECOND;
-
-  private static final double WORSENING = 1.5;
-
   /** Takes the verdicts, which must show in the view from then on. */
   public interface Listener {
     void fellSick(Member member, Resource resource, String reason);
@@ -103,7 +98,6 @@ public final class FailSlowDetector {
   private final Map<Resource, Set<NodeId>> suspects = new EnumMap<>(Resource.class);
   private final Map<Subject, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Subject, Long> clearedAt = new HashMap<>();
-  private final Map<Subject, Double> suspectedSlowdowns = new HashMap<>();
   private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
   private final Map<NodeId, Recovery> recoveries = new HashMap<>();
   private final Map<NodeId, Double> lastSlowdowns = new HashMap<>();
@@ -177,7 +171,6 @@ public final class FailSlowDetector {
       long multiplier = ClusterSize.healthMultiplier(view.get().live().size());
       lookAt = now + multiplier * multiplier * timings.heartbeatNanos();
       clearedAt.keySet().removeIf(subject -> !view.get().isLive(subject.node()));
-      suspectedSlowdowns.keySet().removeIf(subject -> !view.get().isLive(subject.node()));
       for (Member member : view.get().sick()) {
         member.sickness().ifPresent(sickness -> open(member, sickness.resource(), now));
       }
@@ -207,29 +200,15 @@ public final class FailSlowDetector {
     suspects.put(resource, slowdowns.keySet());
     Map<NodeId, Double> claims = new TreeMap<>(slowdowns);
     claims.keySet().removeAll(recent);
-    claims
-        .entrySet()
-        .removeIf(each -> isSpared(new Subject(each.getKey(), resource), each.getValue(), now));
     claims.replaceAll((node, slowdown) -> slowdown * waited(new Subject(node, resource), now));
     int room = mostSuspects(cluster.live().size()) - recent.size();
     for (NodeId node :
         claims.keySet().stream().sorted(Comparator.comparing(claims::get).reversed()).toList()) {
       if (room > 0 && (resource != Resource.LINK || mayTestLink(node, slowdowns, now))) {
         cluster.findLive(node).ifPresent(member -> open(member, resource, now));
-        suspectedSlowdowns.put(new Subject(node, resource), slowdowns.get(node));
         room--;
       }
     }
-  }
-
-  /**
-   * Among many, some nodes are always slow but not sick. All wait for those, and for their tests.
-   */
-  private boolean isSpared(Subject subject, double slowdown, long now) {
-    return subject.resource() == Resource.PROCESSOR
-        && ClusterSize.isLarge(view.get().live().size())
-        && waited(subject, now) < SPARED_NANOS
-        && slowdown < WORSENING * suspectedSlowdowns.getOrDefault(subject, 0.0);
   }
 
   /**

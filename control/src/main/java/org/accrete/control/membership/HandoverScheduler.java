@@ -52,7 +52,6 @@ final class HandoverScheduler {
   private final PlannedEpochs epochs;
   private final HandoverPolicy policy = new HandoverPolicy();
   private final StageAges ages = new StageAges();
-  private final DeferredEvening deferral = new DeferredEvening();
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
 
@@ -98,10 +97,6 @@ final class HandoverScheduler {
     return moving.isEmpty() ? 0 : 1 - 1 / speedUp;
   }
 
-  boolean isDeferred() {
-    return !moving.isEmpty() && deferral.millisAfter(workingState.millis()) > 0;
-  }
-
   long epochCostMillis() {
     policy.setGenerationMillis(meanGenerationMillis(state.all(RunningStage.class)));
     return (long) policy.costOfAnEpoch();
@@ -124,11 +119,6 @@ final class HandoverScheduler {
         target.stream().map(aim -> aim.partition() == placed.partition() ? placed : aim).toList();
   }
 
-  /** As {@link DeferredEvening#letsRest}. */
-  boolean letsRest(NodeId node) {
-    return deferral.letsRest(node, fullDisks.eligible());
-  }
-
   long targetChosenAtMillis() {
     return targetChosenAtMillis;
   }
@@ -149,14 +139,12 @@ final class HandoverScheduler {
     policy.membersChanged();
     if (moving.isEmpty()) {
       policy.beginWaiting(workingState.millis());
-      deferral.beginWaiting(workingState.millis());
     }
     moving =
         target.stream()
             .filter(replicaSet -> !hasSameHolders(replicaSet, repaired.get(replicaSet.partition())))
             .toList();
     estimateGain(repaired, live);
-    deferral.aim(repaired, target, live);
     targetChosenAtMillis = workingState.millis();
     targetsAreBackups = false;
     if (atOnce) {
@@ -211,9 +199,7 @@ final class HandoverScheduler {
     if (state.count(SealedWork.class) == 0) {
       return 0;
     }
-    return Math.max(
-        speedUp == 1 ? MILLIS_BEFORE_MOVING_BACKUPS : RunningStage.LONG_MILLIS,
-        deferral.millisAfter(targetChosenAtMillis));
+    return speedUp == 1 ? MILLIS_BEFORE_MOVING_BACKUPS : RunningStage.LONG_MILLIS;
   }
 
   /** What the other holders have reported stays true, so this needs no new report version. */
@@ -324,7 +310,7 @@ final class HandoverScheduler {
     estimateGain(state.view().placement(), state.view().live());
   }
 
-  static Set<NodeId> owners(List<ReplicaSet> placement) {
+  private static Set<NodeId> owners(List<ReplicaSet> placement) {
     return placement.stream().map(ReplicaSet::owner).collect(Collectors.toSet());
   }
 

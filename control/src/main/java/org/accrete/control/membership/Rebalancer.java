@@ -210,11 +210,6 @@ public final class Rebalancer {
     return handovers.wastedFraction();
   }
 
-  /** Whether evening out would gain the running stages so little that it waits for them. */
-  public boolean isDeferred() {
-    return handovers.isDeferred();
-  }
-
   /** What an epoch would cost the running stages, if the new owners had their checkpoints. */
   long epochCostMillis() {
     return handovers.epochCostMillis();
@@ -277,11 +272,6 @@ public final class Rebalancer {
     if (!owners().equals(before)) {
       workingState.put(state.epoch().next());
     }
-  }
-
-  /** A node that had given up its partitions for being sick is well again. */
-  void recovered(NodeId node) {
-    eligibleChanged(!handovers.letsRest(node));
   }
 
   private List<NodeId> owners() {

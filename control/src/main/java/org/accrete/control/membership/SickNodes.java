@@ -196,7 +196,7 @@ final class SickNodes implements FailSlowDetector.Listener {
     workingState.put(member.withSickness(Optional.empty()));
     workingState.logAfterCommit("node " + member.id() + " is well again");
     if (member.isRelieved() || !ownsAny(member)) {
-      rebalancer.recovered(member.id());
+      rebalancer.eligibleChanged(true);
     } else {
       workingState.put(state.epoch().nextReportVersion());
     }

@@ -55,7 +55,6 @@ final class HandoverCost {
         members.stream().filter(each -> !each.live() && !each.retired()).map(Member::id).toList();
     // Without the lost node, moves that make no stage quicker are only housekeeping.
     isUneven &= away.isEmpty() ? rebalancer.moving() > 0 : rebalancer.wastedFraction() > 0;
-    isUneven &= !rebalancer.isDeferred();
     if (isUneven || isBusy) {
       calmSinceMillis = nowMillis;
     } else if (rebalancer.isSettled()) {

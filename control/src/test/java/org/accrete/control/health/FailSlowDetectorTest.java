@@ -80,19 +80,6 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   }
 
   @Test
-  void amongManyASlowNodeThatPassesIsLeftAloneUntilItGetsSlower() {
-    members.addAll(Members.of(40, 1, 1).subList(8, 40));
-    slowDown(SLOW, 0.3);
-    pass(50);
-    assertEquals(List.of(), sick());
-    assertTrue(tests > 0 && tests <= 20, tests + " tests");
-
-    slowDown(SLOW, 0.15);
-    pass(6);
-    assertEquals(List.of(SLOW), sick());
-  }
-
-  @Test
   void anEvenlyStarvedClusterIsNotEvenTested() {
     members.forEach(member -> slowDown(member.id(), 0.1));
     strains.put(

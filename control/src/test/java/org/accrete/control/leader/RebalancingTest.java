@@ -3,19 +3,15 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.storage.DiskUsage;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
@@ -188,36 +184,6 @@ class RebalancingTest extends QueryScenario {
     assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
-  /** Planned moves and new streams to cold replicas come with no fault too. */
-  @Test
-  void laterCopiesAndMovesAreNotChargedToAMachineThatStaysAway() {
-    long query = submit(ADA, request(REACH));
-    cluster.pass(120_000);
-    recoverFor(4_000, () -> cluster.kill(3));
-    cluster.pass(30_000);
-    showCaughtUp(80);
-    cluster.pass(20_000);
-    recoverFor(10_000, () -> {});
-    cluster.pass(10_000);
-    assertEquals(4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
-  }
-
-  @Test
-  void aMachineThatReturnsLateIsStillChargedWithItsHandover() {
-    long query = submit(ADA, request(REACH));
-    cluster.pass(120_000);
-    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
-    recoverFor(4_000, () -> cluster.kill(3));
-    cluster.pass(60_000);
-    cluster.start(LeaderFixture.NODES.get(3));
-    showCaughtUp(0);
-    cluster.pass(20_000);
-    recoverFor(6_000, cluster.uncheckpointed::clear);
-    assertEquals(4, cluster.owners());
-    cluster.pass(60_000);
-    assertEquals(4 + 20 / 2 + 6, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
-  }
-
   @Test
   void aLaterAddOrDrainIsNotChargedToACrash() {
     long query = submit(ADA, request(REACH));
@@ -290,65 +256,6 @@ class RebalancingTest extends QueryScenario {
     cluster.uncheckpointed.clear();
     cluster.pass(39_000);
     assertEquals(4, cluster.owners());
-  }
-
-  @Test
-  void aFaultIsNotChargedWhileEveningOutIsDeferred() {
-    long query = submitAmongMany();
-    DiskUsage full = new DiskUsage(1 << 20, 0, Optional.of("it is full"));
-    cluster.unusualDisks.put(Members.id(10), full);
-    cluster.pass(30_000);
-    showCaughtUp(0);
-    cluster.pass(10_000);
-    double lost = cluster.status(query).recoveries().getFirst().lostSeconds();
-    showCaughtUp(80);
-    cluster.pass(20_000);
-    assertEquals(lost, cluster.status(query).recoveries().getFirst().lostSeconds());
-  }
-
-  @Test
-  void amongManyNodesBackupsAreEvenedOutFiveMinutesAfterALoss() {
-    loseOneOfManyBesideAQuery();
-    long reportVersion = cluster.state().epoch().reportVersion();
-    cluster.pass(290_000);
-    assertEquals(reportVersion, cluster.state().epoch().reportVersion());
-    cluster.pass(20_000);
-    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
-  }
-
-  @Test
-  void aFurtherLossDoesNotProlongThatWait() {
-    loseOneOfManyBesideAQuery();
-    cluster.pass(200_000);
-    cluster.kill(20);
-    long reportVersion = cluster.state().epoch().reportVersion();
-    cluster.pass(110_000);
-    assertTrue(cluster.state().epoch().reportVersion() > reportVersion);
-  }
-
-  @Test
-  void aNodeThatJoinsManyDoesNotWaitThatLong() {
-    loseOneOfManyBesideAQuery();
-    cluster.start(Members.of(33, 1, 2).get(10).identity());
-    cluster.kill(20);
-    cluster.pass(100_000);
-    assertFalse(cluster.state().view().ownedBy(Members.id(10)).isEmpty());
-  }
-
-  private void loseOneOfManyBesideAQuery() {
-    submitAmongMany();
-    cluster.kill(10);
-    cluster.pass(1_000);
-  }
-
-  private long submitAmongMany() {
-    cluster.partitions = 0;
-    RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
-    Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
-    cluster.pass(20_000);
-    long query = submit(ADA, request(REACH));
-    cluster.pass(20_000);
-    return query;
   }
 
   private void restartNode() {

@@ -29,18 +29,10 @@ public final class ClusterSize {
 
   /**
    * Whether a lost node's partitions and copies fall to a few of the others, for which all then
-   * wait. It then matters which nodes take them, and when.
+   * wait. It then matters which nodes take them.
    */
   public static boolean isLarge(int nodes) {
     return nodes >= FEWEST_IN_LARGE_CLUSTER;
-  }
-
-  /**
-   * For how long after one loss the copying that can wait yields to running stages. Among few nodes
-   * all share it, so it costs a query no more than it would cost the next.
-   */
-  public static long repairWaitMillis(int nodes) {
-    return isLarge(nodes) ? 300_000 : 60_000;
   }
 
   /**

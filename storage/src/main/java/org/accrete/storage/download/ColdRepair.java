@@ -7,7 +7,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
@@ -21,11 +20,10 @@ import org.accrete.storage.message.StorageIo;
  * to loads and queries, and nobody waits for a copy that it is not fetching.
  *
  * <p>Copying a lost node's share can take longer than the query that is recovering beside it. So
- * after one loss it waits until no stage has run for a few seconds, or for {@link
- * ClusterSize#repairWaitMillis} at most.
+ * after one loss it waits, for a minute at most, until no stage has run for a few seconds.
  */
 final class ColdRepair {
-  private static final long RUN_OF_LOSSES_NANOS = 60 * StorageIo.SECOND;
+  private static final long LONGEST_WAIT_NANOS = 60 * StorageIo.SECOND;
 
   /** Longer than a query takes between two stages. A download that has begun is not stopped. */
   private static final long IDLE_NANOS = 3 * StorageIo.SECOND;
@@ -85,8 +83,7 @@ final class ColdRepair {
     up = view.manifest().hosts().keySet();
     long lost = before.stream().filter(node -> !up.contains(node)).count();
     if (lost > 0) {
-      boolean hasSlack =
-          lost == 1 && missing.isEmpty() && !followsLoss(nowNanos, RUN_OF_LOSSES_NANOS);
+      boolean hasSlack = lost == 1 && missing.isEmpty() && !followsLoss(nowNanos);
       waiting =
           hasSlack
               ? view.manifest().irreplaceable().stream()
@@ -97,15 +94,14 @@ final class ColdRepair {
     }
   }
 
-  private boolean followsLoss(long nowNanos, long withinNanos) {
-    return lossNanos.isPresent() && nowNanos - lossNanos.getAsLong() < withinNanos;
+  private boolean followsLoss(long nowNanos) {
+    return lossNanos.isPresent() && nowNanos - lossNanos.getAsLong() < LONGEST_WAIT_NANOS;
   }
 
   void advance(DiskUsage disk, boolean stagesAreRunning, long nowNanos) {
     stageRanNanos = stagesAreRunning ? OptionalLong.of(nowNanos) : stageRanNanos;
     boolean isBusy = stageRanNanos.isPresent() && nowNanos - stageRanNanos.getAsLong() < IDLE_NANOS;
-    long waitNanos = ClusterSize.repairWaitMillis(up.size()) * 1_000_000;
-    boolean yields = followsLoss(nowNanos, waitNanos) && isBusy;
+    boolean yields = followsLoss(nowNanos) && isBusy;
     RepairSlots slots = new RepairSlots(fetcher);
     fetching =
         missing.keySet().stream()

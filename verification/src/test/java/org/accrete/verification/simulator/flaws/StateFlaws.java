@@ -109,7 +109,7 @@ final class StateFlaws {
           new Flaw(
               "THIRD_COPIES_COMPETE_WITH_A_RECOVERY",
               drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
-              edit("ColdRepair", "followsLoss(nowNanos, waitNanos) && isBusy", "false")),
+              edit("ColdRepair", "followsLoss(nowNanos) && isBusy", "false")),
           new Flaw(
               "THIRD_COPIES_WAIT_IN_AN_IDLE_CLUSTER",
               drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
