@@ -10,6 +10,7 @@ import java.util.Map;
 import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
@@ -184,6 +185,36 @@ class RebalancingTest extends QueryScenario {
     assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
+  /** Planned moves and new streams to cold replicas come with no fault too. */
+  @Test
+  void laterCopiesAndMovesAreNotChargedToAMachineThatStaysAway() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    recoverFor(4_000, () -> cluster.kill(3));
+    cluster.pass(30_000);
+    showCaughtUp(80);
+    cluster.pass(20_000);
+    recoverFor(10_000, () -> {});
+    cluster.pass(10_000);
+    assertEquals(4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  @Test
+  void aMachineThatReturnsLateIsStillChargedWithItsHandover() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(4_000, () -> cluster.kill(3));
+    cluster.pass(60_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    showCaughtUp(0);
+    cluster.pass(20_000);
+    recoverFor(6_000, cluster.uncheckpointed::clear);
+    assertEquals(4, cluster.owners());
+    cluster.pass(60_000);
+    assertEquals(4 + 20 / 2 + 6, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
   @Test
   void aLaterAddOrDrainIsNotChargedToACrash() {
     long query = submit(ADA, request(REACH));
@@ -256,6 +287,16 @@ class RebalancingTest extends QueryScenario {
     cluster.uncheckpointed.clear();
     cluster.pass(39_000);
     assertEquals(4, cluster.owners());
+  }
+
+  private long submitAmongMany() {
+    cluster.partitions = 0;
+    RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
+    Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
+    cluster.pass(20_000);
+    long query = submit(ADA, request(REACH));
+    cluster.pass(20_000);
+    return query;
   }
 
   private void restartNode() {
