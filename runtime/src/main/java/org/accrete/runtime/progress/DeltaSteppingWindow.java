@@ -35,9 +35,6 @@ final class DeltaSteppingWindow {
    */
   private static final double GROWTH_PER_ADVANCE = 2;
 
-  private static final double LEAST_REMEMBERED = 0.5;
-  private static final double MOST_REMEMBERED = 0.9;
-
   private final int partitions;
   private final SpeculationLimit limit;
   private long horizon = Long.MAX_VALUE;
@@ -53,8 +50,7 @@ final class DeltaSteppingWindow {
   private double lastGap;
 
   /**
-   * Firings that may be wasted, and those that were. Each wave forgets some of what the earlier
-   * ones added.
+   * Firings that may be wasted, and those that were. Each wave halves what the earlier ones added.
    */
   private double tolerated;
 
@@ -94,9 +90,8 @@ final class DeltaSteppingWindow {
   void observe(FrontierStats frontier, boolean circulate, long nowNanos) {
     double millis = (double) (nowNanos - lastNanos) / 1e6;
     double allowance = WASTE_PER_MILLISECOND * partitions * millis;
-    double kept = shareRemembered(frontier.least());
-    tolerated = tolerated * kept + Math.max(WASTE * (double) frontier.fired(), allowance);
-    superseded = superseded * kept + (double) frontier.superseded();
+    tolerated = tolerated / 2 + Math.max(WASTE * (double) frontier.fired(), allowance);
+    superseded = superseded / 2 + (double) frontier.superseded();
     limit.account(frontier.fired(), frontier.wasted(), allowance);
     lastNanos = nowNanos;
     eagerWaves = Math.max(0, eagerWaves - 1);
@@ -148,18 +143,7 @@ final class DeltaSteppingWindow {
       return width;
     }
     double earned = Math.min(width, GROWTH_PER_ADVANCE * distance(least, frontier.least()));
-    return Math.max(width + earned * (1 - excess) * (1 - excess) + 0.5, scale);
-  }
-
-  /**
-   * Firings and their waste come in separate surges while the frontier crosses a wide window, so
-   * the less of it the frontier has crossed, the more is remembered.
-   */
-  private double shareRemembered(long frontier) {
-    return width == BOUNDLESS
-        ? LEAST_REMEMBERED
-        : Math.clamp(
-            1 - distance(least, frontier) / (width + 1), LEAST_REMEMBERED, MOST_REMEMBERED);
+    return Math.max(width + earned * StrictMath.pow(1 - excess, 4) + 0.5, scale);
   }
 
   private static double distance(long from, long to) {
