@@ -1,5 +1,8 @@
 # After a loss among many machines
 
+**Decision.** Only the shares by speed stay. The five-minute waits and the rest between tests of a slow processor were removed again, in "Keep the manual's deadlines for third copies, evening out and sick nodes".
+They gained 3 to 6% in the simulator, but weakened what the manual promises, and moved the copying out of the timed query without saving it.
+
 **The problem.** On [200 machines](../runs/200-machines-with-less-work.md) the mean machine waited for 31 to 43% of the time. We read the leader's log beside each machine's samples, for three sittings.
 **None of the remedies below had run on separate machines when it was chosen.** They apply from 20 nodes on, and change nothing in a cluster that has lost no node and has no slow one.
 

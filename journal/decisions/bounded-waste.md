@@ -38,6 +38,26 @@ The joins of the stage that is given up are included. In the drill `LATE_SHORTCU
 Each fact then fires once for nothing, 0.43 times until the limit applies, and once more with its final value. A wave that falls between a fact's sending and its arrival sees the next best fact as the frontier, which may be far off.
 So while the limit applies, the horizon passes a gap only when no row circulates.
 
+## The limit on 200 machines
+
+Shortest paths of the realistic graph had 2.5 of 12.5 billion facts after 220 s, where 0.2.0 had finished in 259. Each epoch began with no horizon, and wasted 60 million firings before its first waves returned.
+The limit then closed the window to nothing, since the frontier had not moved. It took 15 to 40 s to open, and then doubled at each wave, into the next burst. A wave took 0.2 s, and waste showed only some twenty waves later.
+
+Fixed windows, for 15 s each within one query on 196 noisy machines, showed where the best one lies:
+
+| window | 100 | 200 | 400 | 800 | 1,600 | 3,200 | 6,400 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| million firings a second that were not wasted | 13 | 23 | 35 | 33 | 53 | 44 | 34 |
+| share wasted, % | 0 | 1 | 4 | 12 | 37 | 66 | 73 |
+
+| first minute of one query each | billion facts |
+| --- | --- |
+| as it was | 0.5 |
+| **a grace of 2% of the input's rows, a window that outlasts an epoch, and growth by twice the frontier's advance** | **2.1** |
+| the same, with waste remembered for up to ten waves, and bolder growth | 2.6 |
+
+The three parts of the second row were not timed apart. The third row lost, since it narrows too slowly: the drill `HOPS_OF_25_MS` made 2.8 joins an edge, where 2.6 are allowed. It is in "Widen a window in step with its frontier, and keep it through epochs".
+
 ## Values that improve
 
 | option | verdict |
@@ -75,4 +95,4 @@ as many values as the square root of its rows. The pass now needs eight million 
 - The leader hears of joins every 0.2 s. With 60,000 edges and fast simulated workers, longest paths made 7.5 joins an edge in all.
 - A cycle stops the countdown for all keys behind it. Ordering the strongly connected components would mend that.
 - Mutual recursions, refreshes, and labels that are passed on unchanged along one-way links are not ordered. A thin recursion whose values improve is not gathered.
-- Nothing here was run on separate machines.
+- Only the limit was run on separate machines.

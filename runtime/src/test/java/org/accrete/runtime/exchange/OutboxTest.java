@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,17 @@ class OutboxTest {
   }
 
   /** Each partition's batch repeats the symbol, and together they would fill the heap. */
+  @Test
+  void anInboxKnowsWhetherAnOlderBatchWaitsBehindNewerOnes() {
+    for (int generation : new int[] {6, 5, 6}) {
+      inbox.offer(new Batch(0, 0, generation, 0, ByteBuffer.allocate(0), 0, 0, 0));
+    }
+    for (boolean waits : new boolean[] {true, true, false, false}) {
+      assertEquals(waits, inbox.holdsBatchesBefore(6));
+      inbox.poll(Inbox.STORES);
+    }
+  }
+
   @Test
   void batchesOfOneLongSymbolWaitForCreditButCountAsSent() {
     List<Channel> channels =
