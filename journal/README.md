@@ -226,6 +226,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [clients under 123 faults, after the fixes](runs/record-after-the-fixes.md) | a record |
 | [reproductions that can no longer set their case up](runs/older-reproductions.md) | a record |
 | [older reproductions, stored folders and eased tests, before 0.3.0](runs/reproductions-for-0.3.md) | 71 of 73 pass |
+| [among 1,000 nodes, a leader that fell behind never caught up](bugs/leader-falls-behind-for-good.md) | fixed |
 | [removing a tag failed a backup at its commit](bugs/backup-loses-a-tags-recipe.md) | fixed |
 | [after a crash, an index build waited for two nodes' merges](bugs/backups-merge-after-a-crash.md) | fixed |
 | [a crash in a flood costs time in proportion to its state](bugs/flood-restores-slowly.md) | open |

@@ -47,8 +47,6 @@ import org.accrete.core.table.RunLimits;
 import org.accrete.core.time.TimeMeter;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.usage.UsageMeter;
-import org.accrete.core.wire.Codec;
-import org.accrete.core.wire.MalformedMessage;
 import org.accrete.runtime.Engine;
 import org.accrete.runtime.fused.FusedEngine;
 import org.accrete.runtime.pass.PassContext;
@@ -62,7 +60,6 @@ import org.accrete.storage.Storage;
  * so a node that is merely busy still answers heartbeats.
  */
 public final class Node implements Network.Receiver {
-  private static final int TASKS_PER_STEP = 512;
   private static final long EAGER_NANOS = 2_000_000;
   private static final long COORDINATOR_NANOS = 10_000_000;
 
@@ -71,6 +68,7 @@ public final class Node implements Network.Receiver {
   private final TreeRouter treeRouter;
   private final ControlSender sender;
   private final Mailbox mailbox = new Mailbox();
+  private final ControlBacklog backlog;
   private final CommittedState committedState;
   private final Storage storage;
   private final Router router;
@@ -126,6 +124,7 @@ public final class Node implements Network.Receiver {
     timings = settings.tuning().timings();
     treeRouter =
         new TreeRouter(self.id(), timings, scheduler, network, this::ancestors, this::handle);
+    backlog = new ControlBacklog(mailbox, scheduler::nanos, treeRouter::receive);
     sender = new ControlSender(network, treeRouter, (to, _, frame) -> treeRouter.reply(to, frame));
     committedState = new CommittedState(scheduler::nanos);
     peerMonitor = new PeerMonitor(self, timings, scheduler, sender);
@@ -353,7 +352,7 @@ public final class Node implements Network.Receiver {
   private void dispatch(NodeId from, Network.Traffic traffic, byte[] frame) {
     switch (traffic) {
       case LINK_CHECKS, FACT_LINK_CHECKS, URGENT_LINK_CHECKS -> health.check(from, frame);
-      case CONTROL, LARGE_REPLIES -> mailbox.execute(() -> open(from, frame));
+      case CONTROL, LARGE_REPLIES -> backlog.receive(from, frame);
       case PARTS -> storage.receive(from, frame);
       case RANGES -> passes.receive(from, frame);
       case SMALL_QUERIES -> fusedEngine.receive(from, frame);
@@ -363,14 +362,6 @@ public final class Node implements Network.Receiver {
 
   private List<NodeId> ancestors() {
     return treeNode.ancestors();
-  }
-
-  private void open(NodeId from, byte[] frame) {
-    try {
-      treeRouter.receive(from, Codec.decode(ControlMessage.class, frame));
-    } catch (MalformedMessage _) {
-      // As good as lost, which every control message may be.
-    }
   }
 
   private void handle(NodeId from, ControlMessage message) {
@@ -479,14 +470,20 @@ public final class Node implements Network.Receiver {
 
     @Override
     public int step() {
-      int done = mailbox.run(TASKS_PER_STEP);
+      int done = backlog.run();
       dispatcher.step();
       compactor.step();
       passes.step();
-      lifecycle.step();
+      if (backlog.isBehind()) {
+        ifLeading(leader -> leader.membership().fellBehind());
+      } else {
+        lifecycle.step();
+      }
       lifecycle.reasonNotToLead().ifPresent(Node.this::keptOut);
       treeNode.step();
-      peerMonitor.step();
+      if (!backlog.isBehind()) {
+        peerMonitor.step();
+      }
       rollCall.step();
       timeRecorder.step();
       timeSurvey.step();

@@ -33,6 +33,6 @@ public final class AdaptiveTimeout {
   private long remembered(long now) {
     return worstNanos == 0
         ? 0
-        : (long) (worstNanos * StrictMath.pow(0.5, (now - worstAt) / HALF_LIFE_NANOS));
+        : (long) (worstNanos * StrictMath.pow(0.5, Math.max(0, now - worstAt) / HALF_LIFE_NANOS));
   }
 }

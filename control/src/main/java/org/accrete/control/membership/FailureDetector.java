@@ -54,6 +54,10 @@ final class FailureDetector {
     static Failure silent(NodeId node, long agoNanos) {
       return new Failure(node, "node " + node + " went silent", agoNanos, false);
     }
+
+    Failure earlierBy(long nanos) {
+      return new Failure(node, cause, agoNanos + nanos, disputed);
+    }
   }
 
   private static final class Suspect {
@@ -87,6 +91,8 @@ final class FailureDetector {
   private final ProbeRateLimiter parties;
   private final ProbeRateLimiter bystanders;
   private long probeAt;
+  private long lookedAt;
+  private boolean behind;
   private @Nullable SpanningTree tree;
   private @Nullable ClusterView viewOfTree;
 
@@ -267,10 +273,21 @@ final class FailureDetector {
     networkPartitions.forget(node);
   }
 
+  /**
+   * Answers are waiting in the leader's own mailbox. The next look will have read only those that
+   * came before the last, so it judges silences as they were then.
+   */
+  void fellBehind() {
+    behind = true;
+  }
+
   /** Probes again whoever has not answered, and returns those that are lost by now. */
   List<Failure> findFailures() {
     long now = clock.nanos();
-    if (clock.takeLongestGapNanos() >= timings.suspicionNanos()) {
+    long lagNanos = behind ? now - lookedAt : 0;
+    behind = false;
+    lookedAt = now;
+    if (Math.max(clock.takeLongestGapNanos(), lagNanos) >= timings.suspicionNanos()) {
       // Those who complain of the leader are right, and their complaints have been piling up.
       networkPartitions.forget(view.get().epoch().leader());
     }
@@ -285,6 +302,10 @@ final class FailureDetector {
       probeHostsOfLateNodes(now);
       askNext();
     }
+    return lostBy(now - lagNanos).stream().map(failure -> failure.earlierBy(lagNanos)).toList();
+  }
+
+  private List<Failure> lostBy(long now) {
     long limit = timeout.nanos(now);
     suspects.entrySet().removeIf(s -> isExcused(s.getKey(), s.getValue(), now, limit));
     if (suspects.entrySet().stream()

@@ -216,6 +216,11 @@ public final class MembershipManager {
     }
   }
 
+  /** As {@link FailureDetector#fellBehind}. */
+  public void fellBehind() {
+    detector.fellBehind();
+  }
+
   /** Starts an epoch with the same members. */
   public void startEpoch(String cause, long faultMillis) {
     fault(cause, faultMillis);

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a slow host from a lost one, and from one with a frozen process. Many nodes on one host
@@ -30,6 +32,8 @@ final class SlowHostDetector {
   private final HeartbeatSettings timings;
   private final Map<NodeId, Long> heardAt;
   private final Map<NodeId, Long> lateAt = new HashMap<>();
+  private Map<String, List<NodeId>> byHost = Map.of();
+  private @Nullable ClusterView indexed;
 
   /**
    * Starts with no host slow.
@@ -85,16 +89,22 @@ final class SlowHostDetector {
 
   private Stream<NodeId> others(NodeId node) {
     List<NodeId> all = hostmates(node).toList();
-    return all.stream()
-        .filter(other -> ClusterSize.isCrowdedHost(all.size()) && !other.equals(node));
+    return ClusterSize.isCrowdedHost(all.size(), view.get().live().size())
+        ? all.stream().filter(other -> !other.equals(node))
+        : Stream.empty();
   }
 
   /** The live nodes of this one's host, itself among them. */
   Stream<NodeId> hostmates(NodeId node) {
-    Optional<String> host = host(node);
-    return view.get().live().stream()
-        .filter(member -> host.equals(Optional.of(member.host())))
-        .map(Member::id);
+    if (indexed != view.get()) {
+      indexed = view.get();
+      byHost =
+          indexed.live().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      Member::host, Collectors.mapping(Member::id, Collectors.toList())));
+    }
+    return host(node).map(byHost::get).orElse(List.of()).stream();
   }
 
   private Optional<String> host(NodeId node) {

@@ -41,6 +41,9 @@ final class StageBoard {
   /** A source that its makers have called late is not counted on for so long. */
   private static final long SHUNNED_MILLIS = 10_000;
 
+  /** A review visits every partition, so the further reports of one step share one. */
+  private static final int MOST_REVIEWS_FOR_REPORTS = 8;
+
   /** How far a node can be relied on for its runs, the best first. */
   private enum Standing {
     WELL,
@@ -73,6 +76,7 @@ final class StageBoard {
   private final long seenMillis;
   private final boolean inherited;
   private int versions;
+  private int reviewsAsked;
 
   /** {@code storeBoards} gives that of a store's pass, once that has begun. */
   StageBoard(
@@ -139,9 +143,12 @@ final class StageBoard {
   List<PassTask> heard(NodeId node, List<PassTask> tasks, List<TaskSummary> summaries) {
     long now = workingState.millis();
     heardAtMillis.put(node, now);
+    boolean endsAPass = false;
     for (TaskSummary summary : summaries) {
-      if (rulesOf(summary.task().table()).orElseThrow().add(summary)) {
+      RulePass pass = rulesOf(summary.task().table()).orElseThrow();
+      if (pass.add(summary)) {
         totals.add(node, summary);
+        endsAPass |= pass.isSummarized();
       }
     }
     Set<PassTask> before = held.getOrDefault(node, Set.of());
@@ -171,10 +178,18 @@ final class StageBoard {
         .forEach(
             task -> rulesOf(task.table()).orElseThrow().holders(task.partition()).remove(node));
     held.put(node, known);
-    if (affectsOthers) {
+    if (affectsOthers && (++reviewsAsked <= MOST_REVIEWS_FOR_REPORTS || endsAPass)) {
       review();
     }
     return unknown;
+  }
+
+  /** Makes up for the reviews that this step's reports went without. */
+  void endStep() {
+    if (reviewsAsked > MOST_REVIEWS_FOR_REPORTS) {
+      review();
+    }
+    reviewsAsked = 0;
   }
 
   void shun(Set<NodeId> lagging) {

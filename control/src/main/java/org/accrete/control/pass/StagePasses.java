@@ -102,6 +102,7 @@ public final class StagePasses {
   void step() {
     for (RunningStage stage : of(state)) {
       StageBoard board = board(stage);
+      board.endStep();
       if (board.failure.isEmpty()
           && board.rules().stream().allMatch(RulePass::isSummarized)
           && entriesOf(stage).isEmpty()) {

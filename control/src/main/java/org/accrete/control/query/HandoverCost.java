@@ -1,7 +1,8 @@
 package org.accrete.control.query;
 
 import java.util.Collection;
-import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
@@ -26,7 +27,7 @@ final class HandoverCost {
 
   private boolean isOwed;
   private long calmSinceMillis;
-  private List<NodeId> away = List.of();
+  private Set<NodeId> away = Set.of();
 
   void begin(long nowMillis) {
     accruing = true;
@@ -52,7 +53,10 @@ final class HandoverCost {
       isOwed = true;
     }
     away =
-        members.stream().filter(each -> !each.live() && !each.retired()).map(Member::id).toList();
+        members.stream()
+            .filter(each -> !each.live() && !each.retired())
+            .map(Member::id)
+            .collect(Collectors.toSet());
     // Without the lost node, moves that make no stage quicker are only housekeeping.
     isUneven &= away.isEmpty() ? rebalancer.moving() > 0 : rebalancer.wastedFraction() > 0;
     if (isUneven || isBusy) {

@@ -27,11 +27,21 @@ record TaskedStages(
   private static final int SMALL_CLUSTER_FACTOR = 32;
 
   /**
+   * Tasks link every node to every other, whereas the exchange has relays. Where nodes are not
+   * linked anyway, a link must carry about as many rows as could be handled while it is dialled.
+   */
+  private static final long ROWS_WORTH_A_LINK = 1 << 14;
+
+  /**
    * The plan as it is to run. Tasks cost a few rounds of messages, which a small stage would feel.
    */
   static StagePlan choose(StagePlan plan, PlanningContext planned) {
     int factor = ClusterSize.isSmall(planned.nodes()) ? SMALL_CLUSTER_FACTOR : 1;
-    return plan.scannedRows() / factor >= planned.thresholds().taskRows() && PassGraph.fits(plan)
+    long nodes = planned.nodes();
+    long newLinks = nodes > ClusterSize.MOST_FULLY_MESHED ? nodes * nodes : 0;
+    return plan.scannedRows() / factor >= planned.thresholds().taskRows()
+            && plan.scannedRows() >= newLinks * ROWS_WORTH_A_LINK
+            && PassGraph.fits(plan)
         ? plan.withRecovery(StagePlan.Recovery.REPEAT_TASKS)
         : plan;
   }

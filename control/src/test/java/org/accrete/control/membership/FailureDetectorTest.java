@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Nine nodes, three to a host, in made-up time. Node 0 leads. */
 class FailureDetectorTest {
   private final ManualClock clock = new ManualClock();
-  private final ClusterView view = Members.view(Members.of(9, 3, 1));
+  private ClusterView view = Members.view(Members.of(9, 3, 1));
   private final Set<NodeId> silent = new HashSet<>();
   private final List<NodeId> probed = new ArrayList<>();
   private long takeoverNanos;
@@ -118,6 +118,34 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aLeaderThatIsBehindBlamesOnlyThoseWhoseAnswersItWouldHaveRead() {
+    silent.add(Members.id(7));
+    accuse(1, 4);
+    accuse(1, 7);
+    assertEquals(ids(), readBacklog(3_000));
+    probed.stream().filter(node -> !silent.contains(node)).forEach(detector::heard);
+    assertEquals(ids(), readBacklog(3_000));
+    assertEquals(ids(7), readBacklog(3_000));
+  }
+
+  @Test
+  void amongHundredsOfNodesASlowHostOfFiveIsWaitedFor() {
+    assertEquals(ids(11, 12), afterTwoOfAHostFallSilent(200));
+    detector.forget(Members.id(11));
+    detector.forget(Members.id(12));
+    assertEquals(ids(), afterTwoOfAHostFallSilent(1_000));
+    assertEquals(ids(11, 12), run(3_000, () -> {}));
+  }
+
+  @Test
+  void amongHundredsOfNodesALostHostOfFiveIsNot() {
+    view = Members.view(Members.of(1_000, 5, 1));
+    silent.addAll(ids(10, 11, 12, 13, 14));
+    accuse(1, 11);
+    assertEquals(ids(10, 11, 12, 13, 14), run(1_200, () -> {}));
+  }
+
+  @Test
   void aLeaderThatKeepsPausingDoesNotEvictThoseWhoSaySo() {
     for (int pauses = 0; pauses < 20; pauses++) {
       clock.advance(2_000);
@@ -182,6 +210,24 @@ class FailureDetectorTest {
         Members.id(accuser),
         new ControlMessage.Suspicion(
             Members.id(accused), ControlMessage.Symptom.SILENT, 1, 400_000_000));
+  }
+
+  private List<NodeId> afterTwoOfAHostFallSilent(int nodes) {
+    view = Members.view(Members.of(nodes, 5, 1));
+    silent.addAll(ids(11, 12));
+    accuse(1, 11);
+    accuse(1, 12);
+    return run(5_000, () -> {});
+  }
+
+  /** The leader is awake, and busy with other messages than the answers to its probes. */
+  private List<NodeId> readBacklog(long millis) {
+    for (long passed = 0; passed < millis; passed += 50) {
+      clock.advance(50);
+      detector.heard(Members.id(2));
+      detector.fellBehind();
+    }
+    return detector.findFailures().stream().map(FailureDetector.Failure::node).toList();
   }
 
   /** Lets time pass until some nodes are lost, and returns them. */

@@ -37,6 +37,13 @@ class TaskedStagesTest {
     assertTrue(runsAsTasks(8 * 600_000_000L, 8));
   }
 
+  @Test
+  void amongNodesThatAreNotAllLinkedOnlyAHugeStageRunsAsTasks() {
+    assertTrue(runsAsTasks(MANY, 256));
+    assertFalse(runsAsTasks(2_000_000_000L, 1_000));
+    assertTrue(runsAsTasks(20_000_000_000L, 1_000));
+  }
+
   private static boolean runsAsTasks(long rows, int nodes) {
     List<Type> types = List.of(Type.NUMBER);
     List<Integer> key = List.of(0);

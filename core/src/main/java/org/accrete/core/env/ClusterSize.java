@@ -15,6 +15,7 @@ public final class ClusterSize {
   private static final int FEWEST_IN_LARGE_CLUSTER = 20;
   private static final int FEWEST_IN_HUGE_CLUSTER = 100;
   private static final int FEWEST_ON_CROWDED_HOST = 16;
+  private static final int FEWEST_ON_CROWDED_HOST_OF_MANY = 3;
 
   private ClusterSize() {}
 
@@ -50,9 +51,13 @@ public final class ClusterSize {
     return nodes >= FEWEST_IN_LARGE_CLUSTER && nodes <= MOST_DIRECTLY_LINKED;
   }
 
-  /** Whether so many nodes share a host's network that some of their links are always stalled. */
-  public static boolean isCrowdedHost(int nodesOnHost) {
-    return nodesOnHost >= FEWEST_ON_CROWDED_HOST;
+  /**
+   * Whether so many nodes share a host's network that some of their links are always stalled. Among
+   * hundreds of nodes a few are enough, since a load links each of them to every other.
+   */
+  public static boolean isCrowdedHost(int nodesOnHost, int nodes) {
+    return nodesOnHost
+        >= (nodes > MOST_FULLY_MESHED ? FEWEST_ON_CROWDED_HOST_OF_MANY : FEWEST_ON_CROWDED_HOST);
   }
 
   /**

@@ -25,6 +25,7 @@ public final class SimulatedProcess implements Scheduler, Hardware {
   private long pausedAt;
   private long pausedNanos;
   private int slowdown = 1;
+  private long urgentTaskNanos;
   private long wantedNanos;
   private long usedNanos;
 
@@ -102,6 +103,11 @@ public final class SimulatedProcess implements Scheduler, Hardware {
     slowdown = times;
   }
 
+  /** From now on its urgent agents take so much longer for each thing that they do. */
+  public void setUrgentTaskNanos(long nanos) {
+    urgentTaskNanos = nanos;
+  }
+
   @Override
   public long nanos() {
     return timeline.now() + clockOffset;
@@ -172,7 +178,7 @@ public final class SimulatedProcess implements Scheduler, Hardware {
       due = true;
       naps++;
       long nanos = latencies.step(work, random);
-      long slowed = agent.isUrgent() ? nanos : slowdown * nanos;
+      long slowed = agent.isUrgent() ? nanos + work * urgentTaskNanos : slowdown * nanos;
       if (!agent.isUrgent()) {
         usedNanos += nanos;
         wantedNanos += slowed;
