@@ -14,7 +14,7 @@ The log of the components shows two such epochs and three prepared moves. It doe
 | change | by itself | verdict |
 | --- | --- | --- |
 | Stop charging once the fault is paid for. | In a test of the leader, copying and an epoch that come 30 s after a loss no longer add to its 4 s. Most of the fall on seed 3 below is probably its doing. | Kept. It replaces the special case for nodes that are added or drained. |
-| Do not count evening out that [is deferred](after-a-loss-among-many.md) as unpaid. | In a test of the leader, 20 s of later copying added 15 s to a fault, and now add none. | Kept. |
+| Do not count evening out that [was deferred](after-a-loss-among-many.md) as unpaid. | In a test of the leader, 20 s of later copying added 15 s to a fault, and then added none. | Removed with that deferral. |
 | Count a second, and not ten, for a seal whose log is current. | A crash that undoes no sealing is over within 3 s. | Kept. |
 | Leave a silence out of the time that the rewind undid. | 2.6 and 2.7 s of 16 and 18. | Removed. It is in the commit "Try leaving a silence out of the time that a recovery repeats". |
 
@@ -41,4 +41,4 @@ So on two seeds the report had been about right, and the credit made it too low.
 - A move by backlog that begins before the fault is paid for is charged to it, since waves do not say what a copy is for.
 - Part of a silence counts twice, and [overlapping recoveries](../bugs/lost-seconds-misjudged.md) each count their common time.
 
-**Tests.** In `RebalancingTest`, `laterCopiesAndMovesAreNotChargedToAMachineThatStaysAway`, `aMachineThatReturnsLateIsStillChargedWithItsHandover` and `aFaultIsNotChargedWhileEveningOutIsDeferred`. `LongSealTest.aCrashThatUndoesNoSealingIsSoonOver`.
+**Tests.** In `RebalancingTest`, `laterCopiesAndMovesAreNotChargedToAMachineThatStaysAway` and `aMachineThatReturnsLateIsStillChargedWithItsHandover`. `LongSealTest.aCrashThatUndoesNoSealingIsSoonOver`.
