@@ -69,8 +69,8 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | [failure detection](decisions/failure-detection.md) † | Noticing a lost node without blaming a healthy one |
 | [remedies that cost less](decisions/remedies-that-cost-less.md) | Waiting out silences and slow spells, and fewer epochs for links and backups |
 | [sick nodes](decisions/sick-nodes.md) † | Finding slow and hung processors, disks and links by speed tests |
-| [moves by backlog](decisions/moves-by-backlog.md) | Moving partitions from slow machines in mid-stage, and draining first |
-| [after a loss among many](decisions/after-a-loss-among-many.md) | Repair and evening out wait for queries, and slow machines get no extra partition |
+| [moves by backlog](decisions/moves-by-backlog.md) † | Moving partitions from slow machines in mid-stage, and draining first |
+| [after a loss among many](decisions/after-a-loss-among-many.md) | Slow machines get no extra partition, and longer waits for repair were taken back |
 | [repair beside a recovery](decisions/repair-beside-a-recovery.md) | Third copies wait for running queries after a loss |
 | [overload](decisions/overload.md) | Where one core goes when the load is too much and nodes keep crashing |
 
@@ -212,7 +212,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 ## Bugs
 
 [What the fixes cost](runs/cost-of-the-fixes.md) the main job is measured for all of them together.
-The fixes of 0.2.0 have further records: [their testers](runs/testers-of-5ef20a8a.md); [the promises that 0.2.0 weakened](decisions/weakened-promises.md); [six unexplained events, hunted again](runs/hunt-of-unexplained-events.md); [a record of clients under 167 faults](runs/record-of-5ef20a8a.md); [putting the weakened fault tests back](runs/strict-fault-tests.md); [what one crash costs each kind of long stage](runs/cost-of-one-crash.md).
+The fixes of 0.2.0 have further records: [their testers](runs/testers-of-5ef20a8a.md); [the promises that 0.2.0 weakened](decisions/weakened-promises.md); [six unexplained events, hunted again](runs/hunt-of-unexplained-events.md); [a record of clients under 167 faults](runs/record-of-5ef20a8a.md) †; [putting the weakened fault tests back](runs/strict-fault-tests.md); [what one crash costs each kind of long stage](runs/cost-of-one-crash.md) †.
 
 One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it. A bug that is open or partly fixed has a test that is
 expected to fail, unless its row says otherwise. [Other findings](#findings-with-no-entry-of-their-own) follow.
@@ -285,7 +285,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`--use` was ignored beside an input that names a data set](bugs/use-without-effect.md) | fixed |
 | [`why` cited a weight that the file did not have](bugs/why-cites-a-default.md) | fixed |
 | [a complete answer was deleted with no fault](bugs/writers-shared-one-open-table.md) | fixed |
-| [a record of clients under about 170 faults](runs/record-of-abf34d95.md) | a record |
+| [a record of clients under about 170 faults](runs/record-of-abf34d95.md) † | a record |
 | [an answer waited for good for a third copy that had no room](bugs/answer-waits-for-a-refused-copy.md) | fixed |
 | [archived answers filled a share, and nothing showed their ids](bugs/archived-answers-fill-the-share.md) | fixed |
 | [a true relation with no columns was empty in Arrow](bugs/arrow-loses-an-empty-row.md) | fixed |

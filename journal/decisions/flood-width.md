@@ -1,6 +1,6 @@
 # How wide a flood is, and what becomes of its contacts
 
-**Overtaken in part.** A large flood now [narrows with the root of its keys](large-cells.md).
+**Overtaken in part.** A large flood now [narrows with the root of its keys](large-cells.md), and [begins with scouts](scouts.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Large cells
 
-**Overtaken in part.** [A later entry](answers-by-label.md) changes what follows the flood.
+**Overtaken in part.** [A later entry](answers-by-label.md) changes what follows the flood, and the flood now [begins with scouts](scouts.md).
 
 **Decision.** A large flood narrows with the root of its keys, so that its cells fit every node's memory. Two hundred machines then use [the broadcast plan](broadcast-cells.md), and regroup no vertex.
 

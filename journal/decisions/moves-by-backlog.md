@@ -1,5 +1,7 @@
 # Moves by backlog, and epochs that undo little
 
+**Overtaken in part.** After a loss, [slow machines now get fewer partitions](after-a-loss-among-many.md).
+
 On 200 machines, shortest paths waited for one machine that had lost 46% of its time. It was not slow enough to be called sick, and speeds were learnt only between stages. Each epoch stalled everybody for about 10 s.
 **Nothing here has run on separate machines yet.** Figures are from `bin/simulate full-size`, one run each, unless they say otherwise. Every answer was exact.
 

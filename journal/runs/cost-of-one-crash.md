@@ -1,8 +1,6 @@
 # What one crash costs each kind of long stage
 
-**Overtaken in part.** [Loads](../decisions/loads-as-tasks.md) and [large stages without recursion](../decisions/stages-as-tasks.md) now run as tasks, and recover in another way.
-
-**Overtaken in part.** [Loads and components were measured again](cost-of-one-crash-in-0.3.md) for 0.3.0.
+**Overtaken in part.** [Loads](../decisions/loads-as-tasks.md) and [large stages without recursion](../decisions/stages-as-tasks.md) now run as tasks, and recover in another way. [Loads and components were measured again](cost-of-one-crash-in-0.3.md) for 0.3.0.
 
 **These runs do not show promise 4.** On `d16884d6`, one crash cost five kinds of stage under 45 seconds. A late crash cost an index build 73, for which there is now [a fix](../bugs/long-seal-without-a-checkpoint.md),
 and a crash cost a load 65 and 70. An ordering's early crash is near the limit, and [a second crash in a flood](../bugs/flood-restores-slowly.md) reported 133 on an earlier build.
