@@ -31,8 +31,7 @@ public final class PendingCentres implements PendingFacts {
    */
   private static final double FIRST_ADMISSION = 1.0 / 256;
 
-  /** Scouts have had that chance, and among many machines each wave takes long. */
-  private static final double ADMISSION_AFTER_SCOUTS = 1.0 / 16;
+  
 
   /** A wave is not worth waiting for to admit fewer. */
   private static final int FEWEST_ADMITTED = 16;
@@ -67,7 +66,7 @@ public final class PendingCentres implements PendingFacts {
   private int made;
   private int taken;
   private int admitted;
-  private double nextShare;
+  private double nextShare = FIRST_ADMISSION;
   private boolean hasBeenShort;
 
   /** The {@code attempt} is the number of the last rewind. */
@@ -80,7 +79,7 @@ public final class PendingCentres implements PendingFacts {
     keys = cells.index.map(IndexKeys::count).orElse(0);
     cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
     cells.setNumbering(size, partition);
-    nextShare = size.scouts() > 0 ? ADMISSION_AFTER_SCOUTS : FIRST_ADMISSION;
+    
   }
 
   /**
