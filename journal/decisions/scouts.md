@@ -49,13 +49,14 @@ The build had the scouts, and 197 machines that lost a quarter of their time to 
 
 **The query reported 223 s lost for the second loss, where 60 are promised.** A loss is reported until the slowest worker has fired its share again. Meanwhile the flood went from 5 to 12 billion vertices, so the true cost is less, but no run without a loss says by how much.
 
-Two changes answer the rest, and **neither was timed on such machines.**
+Two changes answer the rest, and **neither had been timed on such machines when it was chosen.**
 
 - **From 64 million contacts on, and three for each cell, an eighth of them filter the rest.** The few cells of the first layers have most contacts, so a thin sample connects them.
   With that size lowered, two runs on 60 million edges in 500 layers went from 458,000 and 451,000 contacts to 194,000 and 173,000. So each node reads half as many, the sample included. On four nodes the two further stages cost more than that saves.
   If the contacts are spread evenly, the round drops few and is not repeated.
 - **The other centres begin at a sixteenth of the width,** and not a 256th, which by count spares twelve waves. We could not tell how much of the 30 s was those waves, and how much a slow machine's backlog.
   On the forest this leaves 1.08 to 1.21 million contacts, against 1.03 to 1.13. An eighth, which the table above has, left 1.10 to 1.25 million. Neither gains time on four nodes.
+  **It lost, and was taken back:** on 200 machines the deep forest was left with 7.2 million cells, where it had had 4.3, and each machine read half as many contacts again.
 
 ## The limits
 
