@@ -61,3 +61,11 @@ So that case too is at its bar. The load needs a memory control group of its own
 Three nodes of one thread were each pinned to a core, and found the components of 24 million edges. A script read the system's counters ten times a second. These are single runs.
 On all nodes, each of the six shares was within one point of the system's, both when calm and with two busy loops beside one node. That node lost 79% by both counts, and the profile named it alone.
 In a sampled query, recording was 9 of one worker node's 866 samples, or 1.0%.
+
+## The release
+
+At `d96d9b6c`, `bin/accrete demo` was exact in a fresh clone with nothing beside it. We unpacked that clone's release elsewhere, deleted the clone, and took Java off the `PATH`.
+It ran the README's cluster example. On four nodes, it then ran lineage on 30 million rows, and components and shortest paths on 15 million edges.
+A node was killed in each query, once the leader, and each answer had the digest of a run with no fault.
+
+`bin/test --quick` took about 3,500 processor seconds, and 20 minutes on four cores. That would be about two minutes on 32 cores if it divided evenly, but the linter alone took 277 processor seconds. **It has not been timed on 32 cores.**
