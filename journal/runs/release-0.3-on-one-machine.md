@@ -1,9 +1,34 @@
 # Release 0.3 on one machine
 
-**Every answer was right, and three aims are missed.** Noise makes queries 1.6 to 2.8 times as long, where the aim is 1.35. On noisy nodes the slowest 1% of questions about a galaxy take 3 to 38 s, where the aim is one.
-The library has 0.78 times DuckDB's speed, where the aim was 2. Loads meet their aim under noise, and so do questions about a galaxy while a node is only silent.
+**Every answer was right. On one machine the release is only a little faster than `4719ff91`, and three aims are missed.** First runs gain 1.2 times as a geometric mean, and the deep forest loads more slowly.
+Noise makes shortest paths and components 1.6 to 3.4 times as long, and loads 1.1 to 1.5 times, where the aims are 1.35 and 1.3. On noisy nodes the slowest 1% of questions about a galaxy take 3 to 38 s, where the aim is one.
+While a node is only silent, they meet that aim. The library has 0.78 times DuckDB's speed, where the aim was 2.
 
 Unless a section says otherwise, the machine had 32 cores of an AMD EPYC and ran nothing else. Every run is listed.
+
+## In turns with `4719ff91`
+
+The builds took turns three times, as eight nodes of two threads and 6 GB, with TLS and no loss. Each workload had 250 million rows from seed 9361, and all 36 answers were exact. [The manual](../../docs/operations/performance.md#on-one-machine) has the command.
+Each turn began on new nodes, and ran the queries in the order below. No query lasted 30 s, and all nodes shared one disk.
+
+| first runs, s | `4719ff91` | `268e3ba6` | old median over new |
+| --- | --- | --- | --- |
+| lineage, on cold nodes | 6.9, 6.9, 6.6 | 7.5, 7.9, 8.2 | **0.87** |
+| deep paths | 4.4, 3.9, 4.0 | 3.7, 4.0, 4.8 | 1.01 |
+| deep components | 24.5, 20.6, 26.7 | 14.0, 12.2, 14.4 | 1.76 |
+| realistic lineage | 5.6, 5.9, 5.4 | 5.4, 5.6, 5.7 | 1.01 |
+| realistic paths | 12.5, 12.9, 9.4 | 9.2, 8.8, 8.8 | 1.42 |
+| realistic components | 14.7, 8.5, 12.6 | 9.9, 9.3, 9.8 | 1.28, within the old range |
+
+| loads until the last copy, s | `4719ff91` | `268e3ba6` | old median over new |
+| --- | --- | --- | --- |
+| the universe | 13.7, 9.6, 9.6 | 9.5, 9.7, 10.3 | 0.99 |
+| the deep forest, twice in each turn | 18.6, 12.1; 11.1, 15.9; 19.7, 18.7 | 25.4, 22.0; 26.7, 26.3; 24.7, 25.1 | **0.68** |
+| the realistic universe | 8.8, 11.9, 6.9 | 8.2, 8.6, 8.9 | 1.02 |
+| the realistic graph, twice in each turn | 12.9, 13.3; 14.9, 14.5; 11.4, 13.1 | 11.8, 12.2; 12.6, 11.9; 12.4, 12.5 | 1.07 |
+
+**Two steps are slower in every run.** Cold lineage takes about 600 ns of processor time a row, where it took 460. The forest's load takes 790 to 1,040 ns, where it took 690 to 960, so most of its loss is waiting. We traced neither.
+Deep components write 31 to 39 bytes a row, where they wrote 53 to 62, and take as much processor time as before. So their gain may be the shared disk's. In the old build's third run of them, a node gave up its partitions with no fault.
 
 ## Noisy nodes
 
@@ -22,7 +47,24 @@ The *ideal* is the ratio if only the stopped time were lost. Noisy answers equal
 | components | 9341 | 14.4 | 22.4 | **1.56** | 1.04 | 1 | 62, 187, 47 |
 | | 9342 | 16.9 | 46.9 | **2.78** | 1.05 | 5 | |
 
-With no noise, one worker was then stopped for good halfway through each query. That cost 6 to 9 s, and two epochs.
+The build `5e1e6c9f` did no better. It put off evening out for five minutes and spared slow processors some tests, both of which were then taken back. The host took processors away during the runs marked with a star, for 257 and 83 processor seconds, and for 11 during the other.
+
+| `5e1e6c9f` | seed | calm, s | noisy, s | ratio | ideal | epochs with noise |
+| --- | --- | --- | --- | --- | --- | --- |
+| loading the universe | 9343* | 24.5 | 36.9 | **1.50** | 1.05 | 11 |
+| lineage | 9343* | 22.3 | 29.0 | 1.30 | 1.04 | 6 |
+| loading the forest | 9342* | 11.4 | 14.8 | 1.30 | 1.04 | 4 |
+| | 9343 | 7.7 | 11.8 | **1.53** | 1.06 | 4 |
+| shortest paths | 9342* | 18.0 | 60.6 | **3.36** | 1.06 | 9 |
+| | 9343 | 13.5 | 36.2 | **2.68** | 1.06 | 4 |
+| components | 9342* | 18.4 | 56.7 | **3.08** | 1.05 | 5 |
+| | 9343 | 12.9 | 39.5 | **3.06** | 1.07 | 7 |
+
+**What stands in the way.** Our first guess was the epochs, but the logs of these runs rule out their stalls. With seed 9343, the two recursions lost 49 s, and the leader logged 6.4 s of standing still, in eleven stalls of at most 1.1 s.
+The rest is probably waiting for slow nodes, since each of 900 layers needs every partition. Seven nodes were named sick in those 75 s, at 9 to 21% of the others' speed, and only two of them gave up their partitions.
+A node stays slow for only 5 to 20 s here, and a move takes about five to notice and prepare. Several were called off because another node had stalled. Nodes that were stopped for 2 to 4 s were still evicted three or four times in a run, and were back within two seconds.
+
+At `517bf4b4` and with no noise, one worker was stopped for good halfway through each query. That cost 6 to 9 s, and two epochs.
 
 | `517bf4b4`, seed 9341 | calm, s | a node lost, s | ratio |
 | --- | --- | --- | --- |
