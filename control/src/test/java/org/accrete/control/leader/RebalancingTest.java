@@ -10,7 +10,6 @@ import java.util.Map;
 import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
@@ -287,16 +286,6 @@ class RebalancingTest extends QueryScenario {
     cluster.uncheckpointed.clear();
     cluster.pass(39_000);
     assertEquals(4, cluster.owners());
-  }
-
-  private long submitAmongMany() {
-    cluster.partitions = 0;
-    RepartitioningTest.takeOverAfter(cluster, List.of(), List.of(new FixedPartitions(4).key()));
-    Members.of(33, 1, 2).subList(4, 33).forEach(member -> cluster.start(member.identity()));
-    cluster.pass(20_000);
-    long query = submit(ADA, request(REACH));
-    cluster.pass(20_000);
-    return query;
   }
 
   private void restartNode() {
