@@ -200,6 +200,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 
 | checks of the promises, newest first | |
 | --- | --- |
+| [a tester of 0.3.0](runs/tester-of-0.3.md) | Segments, large copies, late fields, refreshes and upgrades under faults, against independent answers |
 | [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
 | [the check of 0.2](runs/check-of-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
 | [check of the safe defaults](runs/check-of-the-safe-defaults.md) † | Identities, versions and three copies under faults, and whether the changed tests are as strict |
