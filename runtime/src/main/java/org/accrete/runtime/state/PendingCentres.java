@@ -31,8 +31,6 @@ public final class PendingCentres implements PendingFacts {
    */
   private static final double FIRST_ADMISSION = 1.0 / 256;
 
-  
-
   /** A wave is not worth waiting for to admit fewer. */
   private static final int FEWEST_ADMITTED = 16;
 
@@ -79,7 +77,6 @@ public final class PendingCentres implements PendingFacts {
     keys = cells.index.map(IndexKeys::count).orElse(0);
     cells.setWantedBacklog(FloodWidth.of(size, keys, keys, 0));
     cells.setNumbering(size, partition);
-    
   }
 
   /**
