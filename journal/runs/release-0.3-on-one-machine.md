@@ -1,7 +1,7 @@
 # Release 0.3 on one machine
 
 **Every answer was right. On one machine the release is only a little faster than `4719ff91`, and three aims are missed.** First runs gain 1.2 times as a geometric mean, and the deep forest loads more slowly.
-Noise makes shortest paths and components 1.6 to 3.4 times as long, and loads 1.1 to 1.5 times, where the aims are 1.35 and 1.3. On noisy nodes the slowest 1% of questions about a galaxy take 3 to 38 s, where the aim is one.
+Noise makes shortest paths and components 1.6 to 5.2 times as long, lineage 1.3 to 1.8 times, and loads 1.1 to 1.5 times, where the aims are 1.35 for the first two and 1.3 for the others. On noisy nodes the slowest 1% of questions about a galaxy take 3 to 38 s, where the aim is one.
 While a node is only silent, they meet that aim. The library has 0.78 times DuckDB's speed, where the aim was 2.
 
 Unless a section says otherwise, the machine had 32 cores of an AMD EPYC and ran nothing else. Every run is listed.
@@ -27,8 +27,18 @@ Each turn began on new nodes, and ran the queries in the order below. No query l
 | the realistic universe | 8.8, 11.9, 6.9 | 8.2, 8.6, 8.9 | 1.02 |
 | the realistic graph, twice in each turn | 12.9, 13.3; 14.9, 14.5; 11.4, 13.1 | 11.8, 12.2; 12.6, 11.9; 12.4, 12.5 | 1.07 |
 
-**Two steps are slower in every run.** Cold lineage takes about 600 ns of processor time a row, where it took 460. The forest's load takes 790 to 1,040 ns, where it took 690 to 960, so most of its loss is waiting. We traced neither.
+**Two steps are slower in every run.** Cold lineage takes about 600 ns of processor time a row, where it took 460. The forest's load takes 790 to 1,040 ns, where it took 690 to 960, so most of its loss is waiting.
 Deep components write 31 to 39 bytes a row, where they wrote 53 to 62, and take as much processor time as before. So their gain may be the shared disk's. In the old build's third run of them, a node gave up its partitions with no fault.
+
+The forest's loss comes from the disk. With the nodes' folders in memory (`tmpfs`), the builds took turns again, and each turn loaded the forest twice. We did not trace the new build's waits for the disk further, nor cold lineage.
+The host took 27 processor seconds away during the old build's first turn.
+
+| seconds, folders in memory | `4719ff91` | `caff3df0` |
+| --- | --- | --- |
+| the load on cold nodes | 18.5, 11.4, 10.9 | 11.6, 11.0, 11.4 |
+| the second load | 9.0, 7.7, 8.1 | 8.3, 8.5, 8.4 |
+| deep paths after the first | 5.3, 4.8, 4.9 | 5.2, 5.3, 5.3 |
+| and after the second | 3.7, 3.6, 3.5 | 4.2, 3.5, 3.6 |
 
 ## Noisy nodes
 
@@ -60,8 +70,18 @@ The build `5e1e6c9f` did no better. It put off evening out for five minutes and 
 | components | 9342* | 18.4 | 56.7 | **3.08** | 1.05 | 5 |
 | | 9343 | 12.9 | 39.5 | **3.06** | 1.07 | 7 |
 
-**What stands in the way.** Our first guess was the epochs, but the logs of these runs rule out their stalls. With seed 9343, the two recursions lost 49 s, and the leader logged 6.4 s of standing still, in eleven stalls of at most 1.1 s.
-The rest is probably waiting for slow nodes, since each of 900 layers needs every partition. Seven nodes were named sick in those 75 s, at 9 to 21% of the others' speed, and only two of them gave up their partitions.
+The last runs were of `caff3df0`, and held the worst case of all. We kept no logs of them.
+
+| `caff3df0`, seed 9344 | calm, s | noisy, s | ratio | ideal | epochs with noise |
+| --- | --- | --- | --- | --- | --- |
+| loading the universe | 18.6 | 27.9 | **1.50** | 1.06 | 9 |
+| lineage | 18.2 | 33.1 | **1.82** | 1.05 | 1 |
+| loading the forest | 7.9 | 10.6 | **1.33** | 1.06 | 0 |
+| shortest paths | 14.3 | 22.9 | **1.60** | 1.04 | 1 |
+| components | 14.0 | 71.9 | **5.15** | 1.08 | 15 |
+
+**What stands in the way.** Our first guess was the epochs, but in the logs of `5e1e6c9f` their stalls are a small part. With seed 9343, the two recursions lost 49 s, and the leader logged 6.4 s of standing still, in eleven stalls of at most 1.1 s.
+The rest is probably waiting for slow nodes, since each of 900 layers needs every partition. Six nodes were named sick in those 75 s, at 9 to 21% of the others' speed, and only two of them gave up their partitions.
 A node stays slow for only 5 to 20 s here, and a move takes about five to notice and prepare. Several were called off because another node had stalled. Nodes that were stopped for 2 to 4 s were still evicted three or four times in a run, and were back within two seconds.
 
 At `517bf4b4` and with no noise, one worker was stopped for good halfway through each query. That cost 6 to 9 s, and two epochs.
