@@ -200,6 +200,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 
 | checks of the promises, newest first | |
 | --- | --- |
+| [the check of 0.3](runs/check-of-0.3.md) | Tasks, stand-ins, relays and the new recursions under 140 faults, and each promise's verdict |
 | [a tester of 0.3.0](runs/tester-of-0.3.md) | Segments, large copies, late fields, refreshes and upgrades under faults, against independent answers |
 | [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
 | [the check of 0.2](runs/check-of-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
