@@ -203,7 +203,7 @@ An entry that is marked † has been overtaken, wholly or in part, and its first
 | [the check of 0.3](runs/check-of-0.3.md) | Tasks, stand-ins, relays and the new recursions under 140 faults, and each promise's verdict |
 | [a tester of 0.3.0](runs/tester-of-0.3.md) | Segments, large copies, late fields, refreshes and upgrades under faults, against independent answers |
 | [testers of 0.2.0](runs/testers-of-0.2.0.md) | What six testers found in 0.2.0 and in its fixes, and their leads |
-| [the check of 0.2](runs/check-of-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
+| [the check of 0.2](runs/check-of-0.2.md) † | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
 | [check of the safe defaults](runs/check-of-the-safe-defaults.md) † | Identities, versions and three copies under faults, and whether the changed tests are as strict |
 | [a second reading of copies](runs/second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
 | [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
@@ -225,7 +225,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [what the fixes since `7143d708` cost the three main queries](runs/cost-of-the-recovery-fixes.md) | a record |
 | [testers of `abf34d95` and of its fixes](runs/testers-of-abf34d95.md) | a record |
 | [testers of `d16884d6` and of its fixes](runs/testers-of-d16884d6.md) | a record |
-| [clients under 123 faults, after the fixes](runs/record-after-the-fixes.md) | a record |
+| [clients under 123 faults, after the fixes](runs/record-after-the-fixes.md) † | a record |
 | [reproductions that can no longer set their case up](runs/older-reproductions.md) | a record |
 | [older reproductions, stored folders and eased tests, before 0.3.0](runs/reproductions-for-0.3.md) | 71 of 73 pass |
 | [among 1,000 nodes, a leader that fell behind never caught up](bugs/leader-falls-behind-for-good.md) | fixed |

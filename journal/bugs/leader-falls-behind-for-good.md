@@ -28,6 +28,8 @@ We simulated 1,000 nodes that send 4,000 requests a second for a minute, to a le
 
 The simulator charges for messages and not for steps, so the cheaper steps and reviews have no figure.
 
+**On real machines,** [one later run](../runs/release-0.3-on-machines.md#1000-nodes) shows what the fix did and did not mend.
+
 **What is left.** A load always runs as tasks, and still links every node to every other. A slow host that is waited for raises the failure timeout of the whole cluster for a while, up to four times.
 
 **Test.** `OverloadedLeaderTest`, `ControlBacklogTest`, `FailureDetectorTest` and `TaskedStagesTest`.

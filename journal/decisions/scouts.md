@@ -56,7 +56,7 @@ Two changes answer the rest, and **neither had been timed on such machines when 
   If the contacts are spread evenly, the round drops few and is not repeated.
 - **The other centres begin at a sixteenth of the width,** and not a 256th, which by count spares twelve waves. We could not tell how much of the 30 s was those waves, and how much a slow machine's backlog.
   On the forest this leaves 1.08 to 1.21 million contacts, against 1.03 to 1.13. An eighth, which the table above has, left 1.10 to 1.25 million. Neither gains time on four nodes.
-  **It lost, and was taken back:** on 200 machines the deep forest was left with 7.2 million cells, where it had had 4.3, and each machine read half as many contacts again.
+  **It was taken back, on a wrong guess.** On 200 machines the deep forest was left with 7.2 million cells, where it had had 4.3. But it had as many with a 256th, so the scouts or the other seed cause that.
 
 ## The limits
 

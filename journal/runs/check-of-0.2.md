@@ -1,5 +1,7 @@
 # Checking release 0.2 from outside
 
+**Overtaken.** [The check of 0.3](check-of-0.3.md) is later.
+
 The release was checked twice, before and after its last tuning, each time by someone who wrote none of the engine. Neither check found a wrong or partial answer, or a loss of acknowledged data.
 [The list of promises](../../verification/promise-list.md) has the verdicts. Other records have [the check on separate machines](release-0.2-on-machines.md) and [the timings of sick nodes](sick-nodes-in-0.2.md), one row of which misses its limit.
 

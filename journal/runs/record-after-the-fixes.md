@@ -1,5 +1,7 @@
 # A record of clients under 123 faults, after the fixes
 
+**Overtaken.** [The check of 0.3](check-of-0.3.md) is later.
+
 **No answer was wrong, and no acknowledged change was lost. One promise was broken, by [a known bug](../bugs/unreadable-page-ends-a-node.md).** A tester, a model that wrote none of the code, ran `c927ede6` on real processes.
 The only later change to the product is [which refreshes are skipped](../bugs/refresh-ignores-its-own-output.md).
 

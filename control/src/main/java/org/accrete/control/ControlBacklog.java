@@ -15,8 +15,9 @@ import org.accrete.core.wire.MalformedMessage;
  * its commits wait in the same mailbox, and one that is too late ends its term.
  *
  * <p>An agent that is behind only reads and sends heartbeats, until it has read all that was
- * waiting. Meanwhile it keeps only so many of the messages that will be repeated. Answers are
- * always kept: they come no faster than it asks, and a missing one would count against its sender.
+ * waiting. Meanwhile it keeps only so many of the messages that will be repeated. Direct answers
+ * are always kept: they come no faster than it asks, and a missing one would count against its
+ * sender.
  */
 final class ControlBacklog {
   static final int TASKS_PER_STEP = 512;

@@ -60,7 +60,6 @@ class OutboxTest {
     }
   }
 
-  /** Each partition's batch repeats the symbol, and together they would fill the heap. */
   @Test
   void anInboxKnowsWhetherAnOlderBatchWaitsBehindNewerOnes() {
     for (int generation : new int[] {6, 5, 6}) {
@@ -72,6 +71,7 @@ class OutboxTest {
     }
   }
 
+  /** Each partition's batch repeats the symbol, and together they would fill the heap. */
   @Test
   void batchesOfOneLongSymbolWaitForCreditButCountAsSent() {
     List<Channel> channels =
