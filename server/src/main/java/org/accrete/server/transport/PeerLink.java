@@ -128,6 +128,8 @@ final class PeerLink {
     onLoop(() -> {
       if (channel != null || awaitsReceipt()) {
         giveUp();
+        // The end of that connection must not give up the frames that are sent meanwhile.
+        channel = null;
       }
     });
   }
